@@ -273,9 +273,12 @@ func (x *StartRequest) GetOrFilesOnly() bool {
 type PastLogsRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// One sandbox's, or else those of all that have the labels.
-	Sandbox       string            `protobuf:"bytes,1,opt,name=sandbox,proto3" json:"sandbox,omitempty"`
-	Labels        map[string]string `protobuf:"bytes,2,rep,name=labels,proto3" json:"labels,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
-	Limit         uint32            `protobuf:"varint,3,opt,name=limit,proto3" json:"limit,omitempty"`
+	Sandbox string            `protobuf:"bytes,1,opt,name=sandbox,proto3" json:"sandbox,omitempty"`
+	Labels  map[string]string `protobuf:"bytes,2,rep,name=labels,proto3" json:"labels,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	Limit   uint32            `protobuf:"varint,3,opt,name=limit,proto3" json:"limit,omitempty"`
+	// Every stay of those with the labels, running ones first, without its commands, and with no label but `by`. No limit applies.
+	Accounts      bool   `protobuf:"varint,4,opt,name=accounts,proto3" json:"accounts,omitempty"`
+	By            string `protobuf:"bytes,5,opt,name=by,proto3" json:"by,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -329,6 +332,20 @@ func (x *PastLogsRequest) GetLimit() uint32 {
 		return x.Limit
 	}
 	return 0
+}
+
+func (x *PastLogsRequest) GetAccounts() bool {
+	if x != nil {
+		return x.Accounts
+	}
+	return false
+}
+
+func (x *PastLogsRequest) GetBy() string {
+	if x != nil {
+		return x.By
+	}
+	return ""
 }
 
 type GraftRequest struct {
@@ -1036,11 +1053,13 @@ const file_api_host_proto_rawDesc = "" +
 	"\x03ids\x18\x02 \x03(\tR\x03ids\x12\x16\n" +
 	"\x06shared\x18\x03 \x01(\bR\x06shared\x12\x1c\n" +
 	"\telsewhere\x18, \x01(\bR\telsewhere\x12\"\n" +
-	"\ror_files_only\x18( \x01(\bR\vorFilesOnly\"\xbe\x01\n" +
+	"\ror_files_only\x18( \x01(\bR\vorFilesOnly\"\xea\x01\n" +
 	"\x0fPastLogsRequest\x12\x18\n" +
 	"\asandbox\x18\x01 \x01(\tR\asandbox\x12@\n" +
 	"\x06labels\x18\x02 \x03(\v2(.forkyard.v1.PastLogsRequest.LabelsEntryR\x06labels\x12\x14\n" +
-	"\x05limit\x18\x03 \x01(\rR\x05limit\x1a9\n" +
+	"\x05limit\x18\x03 \x01(\rR\x05limit\x12\x1a\n" +
+	"\baccounts\x18\x04 \x01(\bR\baccounts\x12\x0e\n" +
+	"\x02by\x18\x05 \x01(\tR\x02by\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\x82\x01\n" +

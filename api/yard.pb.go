@@ -397,7 +397,7 @@ func (x WriteArchiveRequest_Links) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use WriteArchiveRequest_Links.Descriptor instead.
 func (WriteArchiveRequest_Links) EnumDescriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{87, 0}
+	return file_api_yard_proto_rawDescGZIP(), []int{90, 0}
 }
 
 type Empty struct {
@@ -5276,7 +5276,11 @@ type Load struct {
 	// Its own disk fails, so it takes no sandboxes.
 	DiskFails bool `protobuf:"varint,81,opt,name=disk_fails,json=diskFails,proto3" json:"disk_fails,omitempty"`
 	// How many sandboxes it has been asked to pause or resume, and has yet to answer for.
-	Moving        uint32 `protobuf:"varint,240,opt,name=moving,proto3" json:"moving,omitempty"`
+	Moving uint32 `protobuf:"varint,240,opt,name=moving,proto3" json:"moving,omitempty"`
+	// How many cores the host and its sandboxes have lately kept busy.
+	CoresUsed float64 `protobuf:"fixed64,250,opt,name=cores_used,json=coresUsed,proto3" json:"cores_used,omitempty"`
+	// How many commands, starts and wakes wait for their turn.
+	Queued        uint32 `protobuf:"varint,251,opt,name=queued,proto3" json:"queued,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -5461,6 +5465,20 @@ func (x *Load) GetDiskFails() bool {
 func (x *Load) GetMoving() uint32 {
 	if x != nil {
 		return x.Moving
+	}
+	return 0
+}
+
+func (x *Load) GetCoresUsed() float64 {
+	if x != nil {
+		return x.CoresUsed
+	}
+	return 0
+}
+
+func (x *Load) GetQueued() uint32 {
+	if x != nil {
+		return x.Queued
 	}
 	return 0
 }
@@ -6842,8 +6860,10 @@ type PastLog struct {
 	Labels     map[string]string      `protobuf:"bytes,4,rep,name=labels,proto3" json:"labels,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	Ended      *timestamppb.Timestamp `protobuf:"bytes,5,opt,name=ended,proto3" json:"ended,omitempty"`
 	// It was destroyed there, so no host has a later one.
-	Last          bool        `protobuf:"varint,6,opt,name=last,proto3" json:"last,omitempty"`
-	Log           *CommandLog `protobuf:"bytes,7,opt,name=log,proto3" json:"log,omitempty"`
+	Last bool        `protobuf:"varint,6,opt,name=last,proto3" json:"last,omitempty"`
+	Log  *CommandLog `protobuf:"bytes,7,opt,name=log,proto3" json:"log,omitempty"`
+	// Of this stay on the host alone.
+	Account       *Account `protobuf:"bytes,250,opt,name=account,proto3" json:"account,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -6927,16 +6947,246 @@ func (x *PastLog) GetLog() *CommandLog {
 	return nil
 }
 
+func (x *PastLog) GetAccount() *Account {
+	if x != nil {
+		return x.Account
+	}
+	return nil
+}
+
+// An Account is what some sandboxes have used and lost. It has nothing of their ancestors'.
+type Account struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Sandboxes uint64                 `protobuf:"varint,1,opt,name=sandboxes,proto3" json:"sandboxes,omitempty"`
+	// Those among them that were lost, or had a command interrupted.
+	Voided uint64 `protobuf:"varint,2,opt,name=voided,proto3" json:"voided,omitempty"`
+	CpuUs  uint64 `protobuf:"varint,3,opt,name=cpu_us,json=cpuUs,proto3" json:"cpu_us,omitempty"`
+	// What their snapshots and periodic saves added to the store. Pauses share their uploads, and are left out.
+	StoredBytes uint64 `protobuf:"varint,4,opt,name=stored_bytes,json=storedBytes,proto3" json:"stored_bytes,omitempty"`
+	// The commands that have ended, and the sum of their times, with their waits to start.
+	Commands  uint64 `protobuf:"varint,5,opt,name=commands,proto3" json:"commands,omitempty"`
+	CommandUs int64  `protobuf:"varint,6,opt,name=command_us,json=commandUs,proto3" json:"command_us,omitempty"`
+	// The sums of what those lost, by cause. The reason is that of one voided sandbox.
+	Lost          *Stalled `protobuf:"bytes,7,opt,name=lost,proto3" json:"lost,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Account) Reset() {
+	*x = Account{}
+	mi := &file_api_yard_proto_msgTypes[74]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Account) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Account) ProtoMessage() {}
+
+func (x *Account) ProtoReflect() protoreflect.Message {
+	mi := &file_api_yard_proto_msgTypes[74]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Account.ProtoReflect.Descriptor instead.
+func (*Account) Descriptor() ([]byte, []int) {
+	return file_api_yard_proto_rawDescGZIP(), []int{74}
+}
+
+func (x *Account) GetSandboxes() uint64 {
+	if x != nil {
+		return x.Sandboxes
+	}
+	return 0
+}
+
+func (x *Account) GetVoided() uint64 {
+	if x != nil {
+		return x.Voided
+	}
+	return 0
+}
+
+func (x *Account) GetCpuUs() uint64 {
+	if x != nil {
+		return x.CpuUs
+	}
+	return 0
+}
+
+func (x *Account) GetStoredBytes() uint64 {
+	if x != nil {
+		return x.StoredBytes
+	}
+	return 0
+}
+
+func (x *Account) GetCommands() uint64 {
+	if x != nil {
+		return x.Commands
+	}
+	return 0
+}
+
+func (x *Account) GetCommandUs() int64 {
+	if x != nil {
+		return x.CommandUs
+	}
+	return 0
+}
+
+func (x *Account) GetLost() *Stalled {
+	if x != nil {
+		return x.Lost
+	}
+	return nil
+}
+
+type ReportRequest struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Labels map[string]string      `protobuf:"bytes,1,rep,name=labels,proto3" json:"labels,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	// The label whose values make the groups.
+	By            string `protobuf:"bytes,2,opt,name=by,proto3" json:"by,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReportRequest) Reset() {
+	*x = ReportRequest{}
+	mi := &file_api_yard_proto_msgTypes[75]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReportRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReportRequest) ProtoMessage() {}
+
+func (x *ReportRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_api_yard_proto_msgTypes[75]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReportRequest.ProtoReflect.Descriptor instead.
+func (*ReportRequest) Descriptor() ([]byte, []int) {
+	return file_api_yard_proto_rawDescGZIP(), []int{75}
+}
+
+func (x *ReportRequest) GetLabels() map[string]string {
+	if x != nil {
+		return x.Labels
+	}
+	return nil
+}
+
+func (x *ReportRequest) GetBy() string {
+	if x != nil {
+		return x.By
+	}
+	return ""
+}
+
+type Report struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Total *Account               `protobuf:"bytes,1,opt,name=total,proto3" json:"total,omitempty"`
+	// Whole numbers come first, in their order.
+	Groups []*Report_Row `protobuf:"bytes,2,rep,name=groups,proto3" json:"groups,omitempty"`
+	// The ten with the most command_us.
+	Slowest []*Report_Row `protobuf:"bytes,3,rep,name=slowest,proto3" json:"slowest,omitempty"`
+	// Which hosts' parts are missing and why, in sentences.
+	Gaps          []string `protobuf:"bytes,4,rep,name=gaps,proto3" json:"gaps,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Report) Reset() {
+	*x = Report{}
+	mi := &file_api_yard_proto_msgTypes[76]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Report) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Report) ProtoMessage() {}
+
+func (x *Report) ProtoReflect() protoreflect.Message {
+	mi := &file_api_yard_proto_msgTypes[76]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Report.ProtoReflect.Descriptor instead.
+func (*Report) Descriptor() ([]byte, []int) {
+	return file_api_yard_proto_rawDescGZIP(), []int{76}
+}
+
+func (x *Report) GetTotal() *Account {
+	if x != nil {
+		return x.Total
+	}
+	return nil
+}
+
+func (x *Report) GetGroups() []*Report_Row {
+	if x != nil {
+		return x.Groups
+	}
+	return nil
+}
+
+func (x *Report) GetSlowest() []*Report_Row {
+	if x != nil {
+		return x.Slowest
+	}
+	return nil
+}
+
+func (x *Report) GetGaps() []string {
+	if x != nil {
+		return x.Gaps
+	}
+	return nil
+}
+
 type PastLogs struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Logs          []*PastLog             `protobuf:"bytes,1,rep,name=logs,proto3" json:"logs,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Logs  []*PastLog             `protobuf:"bytes,1,rep,name=logs,proto3" json:"logs,omitempty"`
+	// A host has understood PastLogsRequest.accounts.
+	Accounts      bool `protobuf:"varint,250,opt,name=accounts,proto3" json:"accounts,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *PastLogs) Reset() {
 	*x = PastLogs{}
-	mi := &file_api_yard_proto_msgTypes[74]
+	mi := &file_api_yard_proto_msgTypes[77]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6948,7 +7198,7 @@ func (x *PastLogs) String() string {
 func (*PastLogs) ProtoMessage() {}
 
 func (x *PastLogs) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[74]
+	mi := &file_api_yard_proto_msgTypes[77]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6961,7 +7211,7 @@ func (x *PastLogs) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PastLogs.ProtoReflect.Descriptor instead.
 func (*PastLogs) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{74}
+	return file_api_yard_proto_rawDescGZIP(), []int{77}
 }
 
 func (x *PastLogs) GetLogs() []*PastLog {
@@ -6969,6 +7219,13 @@ func (x *PastLogs) GetLogs() []*PastLog {
 		return x.Logs
 	}
 	return nil
+}
+
+func (x *PastLogs) GetAccounts() bool {
+	if x != nil {
+		return x.Accounts
+	}
+	return false
 }
 
 type LogEntry struct {
@@ -6998,7 +7255,7 @@ type LogEntry struct {
 
 func (x *LogEntry) Reset() {
 	*x = LogEntry{}
-	mi := &file_api_yard_proto_msgTypes[75]
+	mi := &file_api_yard_proto_msgTypes[78]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7010,7 +7267,7 @@ func (x *LogEntry) String() string {
 func (*LogEntry) ProtoMessage() {}
 
 func (x *LogEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[75]
+	mi := &file_api_yard_proto_msgTypes[78]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7023,7 +7280,7 @@ func (x *LogEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogEntry.ProtoReflect.Descriptor instead.
 func (*LogEntry) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{75}
+	return file_api_yard_proto_rawDescGZIP(), []int{78}
 }
 
 func (x *LogEntry) GetCommand() string {
@@ -7147,7 +7404,7 @@ type Stalled struct {
 
 func (x *Stalled) Reset() {
 	*x = Stalled{}
-	mi := &file_api_yard_proto_msgTypes[76]
+	mi := &file_api_yard_proto_msgTypes[79]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7159,7 +7416,7 @@ func (x *Stalled) String() string {
 func (*Stalled) ProtoMessage() {}
 
 func (x *Stalled) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[76]
+	mi := &file_api_yard_proto_msgTypes[79]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7172,7 +7429,7 @@ func (x *Stalled) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Stalled.ProtoReflect.Descriptor instead.
 func (*Stalled) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{76}
+	return file_api_yard_proto_rawDescGZIP(), []int{79}
 }
 
 func (x *Stalled) GetFenceUs() int64 {
@@ -7292,7 +7549,7 @@ type AttachRequest struct {
 
 func (x *AttachRequest) Reset() {
 	*x = AttachRequest{}
-	mi := &file_api_yard_proto_msgTypes[77]
+	mi := &file_api_yard_proto_msgTypes[80]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7304,7 +7561,7 @@ func (x *AttachRequest) String() string {
 func (*AttachRequest) ProtoMessage() {}
 
 func (x *AttachRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[77]
+	mi := &file_api_yard_proto_msgTypes[80]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7317,7 +7574,7 @@ func (x *AttachRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AttachRequest.ProtoReflect.Descriptor instead.
 func (*AttachRequest) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{77}
+	return file_api_yard_proto_rawDescGZIP(), []int{80}
 }
 
 func (x *AttachRequest) GetTarget() *Target {
@@ -7404,7 +7661,7 @@ type InputRequest struct {
 
 func (x *InputRequest) Reset() {
 	*x = InputRequest{}
-	mi := &file_api_yard_proto_msgTypes[78]
+	mi := &file_api_yard_proto_msgTypes[81]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7416,7 +7673,7 @@ func (x *InputRequest) String() string {
 func (*InputRequest) ProtoMessage() {}
 
 func (x *InputRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[78]
+	mi := &file_api_yard_proto_msgTypes[81]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7429,7 +7686,7 @@ func (x *InputRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InputRequest.ProtoReflect.Descriptor instead.
 func (*InputRequest) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{78}
+	return file_api_yard_proto_rawDescGZIP(), []int{81}
 }
 
 func (x *InputRequest) GetTarget() *Target {
@@ -7505,7 +7762,7 @@ type SignalRequest struct {
 
 func (x *SignalRequest) Reset() {
 	*x = SignalRequest{}
-	mi := &file_api_yard_proto_msgTypes[79]
+	mi := &file_api_yard_proto_msgTypes[82]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7517,7 +7774,7 @@ func (x *SignalRequest) String() string {
 func (*SignalRequest) ProtoMessage() {}
 
 func (x *SignalRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[79]
+	mi := &file_api_yard_proto_msgTypes[82]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7530,7 +7787,7 @@ func (x *SignalRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SignalRequest.ProtoReflect.Descriptor instead.
 func (*SignalRequest) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{79}
+	return file_api_yard_proto_rawDescGZIP(), []int{82}
 }
 
 func (x *SignalRequest) GetTarget() *Target {
@@ -7579,7 +7836,7 @@ type ResizeRequest struct {
 
 func (x *ResizeRequest) Reset() {
 	*x = ResizeRequest{}
-	mi := &file_api_yard_proto_msgTypes[80]
+	mi := &file_api_yard_proto_msgTypes[83]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7591,7 +7848,7 @@ func (x *ResizeRequest) String() string {
 func (*ResizeRequest) ProtoMessage() {}
 
 func (x *ResizeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[80]
+	mi := &file_api_yard_proto_msgTypes[83]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7604,7 +7861,7 @@ func (x *ResizeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResizeRequest.ProtoReflect.Descriptor instead.
 func (*ResizeRequest) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{80}
+	return file_api_yard_proto_rawDescGZIP(), []int{83}
 }
 
 func (x *ResizeRequest) GetTarget() *Target {
@@ -7646,7 +7903,7 @@ type CommandInfo struct {
 
 func (x *CommandInfo) Reset() {
 	*x = CommandInfo{}
-	mi := &file_api_yard_proto_msgTypes[81]
+	mi := &file_api_yard_proto_msgTypes[84]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7658,7 +7915,7 @@ func (x *CommandInfo) String() string {
 func (*CommandInfo) ProtoMessage() {}
 
 func (x *CommandInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[81]
+	mi := &file_api_yard_proto_msgTypes[84]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7671,7 +7928,7 @@ func (x *CommandInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommandInfo.ProtoReflect.Descriptor instead.
 func (*CommandInfo) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{81}
+	return file_api_yard_proto_rawDescGZIP(), []int{84}
 }
 
 func (x *CommandInfo) GetCommand() string {
@@ -7753,7 +8010,7 @@ type ListCommandsResponse struct {
 
 func (x *ListCommandsResponse) Reset() {
 	*x = ListCommandsResponse{}
-	mi := &file_api_yard_proto_msgTypes[82]
+	mi := &file_api_yard_proto_msgTypes[85]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7765,7 +8022,7 @@ func (x *ListCommandsResponse) String() string {
 func (*ListCommandsResponse) ProtoMessage() {}
 
 func (x *ListCommandsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[82]
+	mi := &file_api_yard_proto_msgTypes[85]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7778,7 +8035,7 @@ func (x *ListCommandsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListCommandsResponse.ProtoReflect.Descriptor instead.
 func (*ListCommandsResponse) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{82}
+	return file_api_yard_proto_rawDescGZIP(), []int{85}
 }
 
 func (x *ListCommandsResponse) GetCommands() []*CommandInfo {
@@ -7827,7 +8084,7 @@ type SavedCalls struct {
 
 func (x *SavedCalls) Reset() {
 	*x = SavedCalls{}
-	mi := &file_api_yard_proto_msgTypes[83]
+	mi := &file_api_yard_proto_msgTypes[86]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7839,7 +8096,7 @@ func (x *SavedCalls) String() string {
 func (*SavedCalls) ProtoMessage() {}
 
 func (x *SavedCalls) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[83]
+	mi := &file_api_yard_proto_msgTypes[86]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7852,7 +8109,7 @@ func (x *SavedCalls) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SavedCalls.ProtoReflect.Descriptor instead.
 func (*SavedCalls) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{83}
+	return file_api_yard_proto_rawDescGZIP(), []int{86}
 }
 
 func (x *SavedCalls) GetSandbox() string {
@@ -7891,7 +8148,7 @@ type ReadFileRequest struct {
 
 func (x *ReadFileRequest) Reset() {
 	*x = ReadFileRequest{}
-	mi := &file_api_yard_proto_msgTypes[84]
+	mi := &file_api_yard_proto_msgTypes[87]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7903,7 +8160,7 @@ func (x *ReadFileRequest) String() string {
 func (*ReadFileRequest) ProtoMessage() {}
 
 func (x *ReadFileRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[84]
+	mi := &file_api_yard_proto_msgTypes[87]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7916,7 +8173,7 @@ func (x *ReadFileRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadFileRequest.ProtoReflect.Descriptor instead.
 func (*ReadFileRequest) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{84}
+	return file_api_yard_proto_rawDescGZIP(), []int{87}
 }
 
 func (x *ReadFileRequest) GetTarget() *Target {
@@ -7988,7 +8245,7 @@ type ReadFileResponse struct {
 
 func (x *ReadFileResponse) Reset() {
 	*x = ReadFileResponse{}
-	mi := &file_api_yard_proto_msgTypes[85]
+	mi := &file_api_yard_proto_msgTypes[88]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8000,7 +8257,7 @@ func (x *ReadFileResponse) String() string {
 func (*ReadFileResponse) ProtoMessage() {}
 
 func (x *ReadFileResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[85]
+	mi := &file_api_yard_proto_msgTypes[88]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8013,7 +8270,7 @@ func (x *ReadFileResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadFileResponse.ProtoReflect.Descriptor instead.
 func (*ReadFileResponse) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{85}
+	return file_api_yard_proto_rawDescGZIP(), []int{88}
 }
 
 func (x *ReadFileResponse) GetData() []byte {
@@ -8063,7 +8320,7 @@ type WriteFileRequest struct {
 
 func (x *WriteFileRequest) Reset() {
 	*x = WriteFileRequest{}
-	mi := &file_api_yard_proto_msgTypes[86]
+	mi := &file_api_yard_proto_msgTypes[89]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8075,7 +8332,7 @@ func (x *WriteFileRequest) String() string {
 func (*WriteFileRequest) ProtoMessage() {}
 
 func (x *WriteFileRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[86]
+	mi := &file_api_yard_proto_msgTypes[89]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8088,7 +8345,7 @@ func (x *WriteFileRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteFileRequest.ProtoReflect.Descriptor instead.
 func (*WriteFileRequest) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{86}
+	return file_api_yard_proto_rawDescGZIP(), []int{89}
 }
 
 func (x *WriteFileRequest) GetTarget() *Target {
@@ -8184,7 +8441,7 @@ type WriteArchiveRequest struct {
 
 func (x *WriteArchiveRequest) Reset() {
 	*x = WriteArchiveRequest{}
-	mi := &file_api_yard_proto_msgTypes[87]
+	mi := &file_api_yard_proto_msgTypes[90]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8196,7 +8453,7 @@ func (x *WriteArchiveRequest) String() string {
 func (*WriteArchiveRequest) ProtoMessage() {}
 
 func (x *WriteArchiveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[87]
+	mi := &file_api_yard_proto_msgTypes[90]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8209,7 +8466,7 @@ func (x *WriteArchiveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteArchiveRequest.ProtoReflect.Descriptor instead.
 func (*WriteArchiveRequest) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{87}
+	return file_api_yard_proto_rawDescGZIP(), []int{90}
 }
 
 func (x *WriteArchiveRequest) GetTarget() *Target {
@@ -8269,7 +8526,7 @@ type PathRequest struct {
 
 func (x *PathRequest) Reset() {
 	*x = PathRequest{}
-	mi := &file_api_yard_proto_msgTypes[88]
+	mi := &file_api_yard_proto_msgTypes[91]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8281,7 +8538,7 @@ func (x *PathRequest) String() string {
 func (*PathRequest) ProtoMessage() {}
 
 func (x *PathRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[88]
+	mi := &file_api_yard_proto_msgTypes[91]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8294,7 +8551,7 @@ func (x *PathRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PathRequest.ProtoReflect.Descriptor instead.
 func (*PathRequest) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{88}
+	return file_api_yard_proto_rawDescGZIP(), []int{91}
 }
 
 func (x *PathRequest) GetTarget() *Target {
@@ -8346,7 +8603,7 @@ type MoveRequest struct {
 
 func (x *MoveRequest) Reset() {
 	*x = MoveRequest{}
-	mi := &file_api_yard_proto_msgTypes[89]
+	mi := &file_api_yard_proto_msgTypes[92]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8358,7 +8615,7 @@ func (x *MoveRequest) String() string {
 func (*MoveRequest) ProtoMessage() {}
 
 func (x *MoveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[89]
+	mi := &file_api_yard_proto_msgTypes[92]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8371,7 +8628,7 @@ func (x *MoveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MoveRequest.ProtoReflect.Descriptor instead.
 func (*MoveRequest) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{89}
+	return file_api_yard_proto_rawDescGZIP(), []int{92}
 }
 
 func (x *MoveRequest) GetTarget() *Target {
@@ -8432,7 +8689,7 @@ type FileInfo struct {
 
 func (x *FileInfo) Reset() {
 	*x = FileInfo{}
-	mi := &file_api_yard_proto_msgTypes[90]
+	mi := &file_api_yard_proto_msgTypes[93]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8444,7 +8701,7 @@ func (x *FileInfo) String() string {
 func (*FileInfo) ProtoMessage() {}
 
 func (x *FileInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[90]
+	mi := &file_api_yard_proto_msgTypes[93]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8457,7 +8714,7 @@ func (x *FileInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FileInfo.ProtoReflect.Descriptor instead.
 func (*FileInfo) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{90}
+	return file_api_yard_proto_rawDescGZIP(), []int{93}
 }
 
 func (x *FileInfo) GetName() string {
@@ -8547,7 +8804,7 @@ type StatResponse struct {
 
 func (x *StatResponse) Reset() {
 	*x = StatResponse{}
-	mi := &file_api_yard_proto_msgTypes[91]
+	mi := &file_api_yard_proto_msgTypes[94]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8559,7 +8816,7 @@ func (x *StatResponse) String() string {
 func (*StatResponse) ProtoMessage() {}
 
 func (x *StatResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[91]
+	mi := &file_api_yard_proto_msgTypes[94]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8572,7 +8829,7 @@ func (x *StatResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatResponse.ProtoReflect.Descriptor instead.
 func (*StatResponse) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{91}
+	return file_api_yard_proto_rawDescGZIP(), []int{94}
 }
 
 func (x *StatResponse) GetInfo() *FileInfo {
@@ -8599,7 +8856,7 @@ type ListDirResponse struct {
 
 func (x *ListDirResponse) Reset() {
 	*x = ListDirResponse{}
-	mi := &file_api_yard_proto_msgTypes[92]
+	mi := &file_api_yard_proto_msgTypes[95]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8611,7 +8868,7 @@ func (x *ListDirResponse) String() string {
 func (*ListDirResponse) ProtoMessage() {}
 
 func (x *ListDirResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[92]
+	mi := &file_api_yard_proto_msgTypes[95]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8624,7 +8881,7 @@ func (x *ListDirResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListDirResponse.ProtoReflect.Descriptor instead.
 func (*ListDirResponse) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{92}
+	return file_api_yard_proto_rawDescGZIP(), []int{95}
 }
 
 func (x *ListDirResponse) GetEntries() []*FileInfo {
@@ -8664,7 +8921,7 @@ type DialRequest struct {
 
 func (x *DialRequest) Reset() {
 	*x = DialRequest{}
-	mi := &file_api_yard_proto_msgTypes[93]
+	mi := &file_api_yard_proto_msgTypes[96]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8676,7 +8933,7 @@ func (x *DialRequest) String() string {
 func (*DialRequest) ProtoMessage() {}
 
 func (x *DialRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[93]
+	mi := &file_api_yard_proto_msgTypes[96]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8689,7 +8946,7 @@ func (x *DialRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DialRequest.ProtoReflect.Descriptor instead.
 func (*DialRequest) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{93}
+	return file_api_yard_proto_rawDescGZIP(), []int{96}
 }
 
 func (x *DialRequest) GetTarget() *Target {
@@ -8760,7 +9017,7 @@ type DialResponse struct {
 
 func (x *DialResponse) Reset() {
 	*x = DialResponse{}
-	mi := &file_api_yard_proto_msgTypes[94]
+	mi := &file_api_yard_proto_msgTypes[97]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8772,7 +9029,7 @@ func (x *DialResponse) String() string {
 func (*DialResponse) ProtoMessage() {}
 
 func (x *DialResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[94]
+	mi := &file_api_yard_proto_msgTypes[97]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8785,7 +9042,7 @@ func (x *DialResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DialResponse.ProtoReflect.Descriptor instead.
 func (*DialResponse) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{94}
+	return file_api_yard_proto_rawDescGZIP(), []int{97}
 }
 
 func (x *DialResponse) GetData() []byte {
@@ -8814,7 +9071,7 @@ type RunOptions_Ulimit struct {
 
 func (x *RunOptions_Ulimit) Reset() {
 	*x = RunOptions_Ulimit{}
-	mi := &file_api_yard_proto_msgTypes[97]
+	mi := &file_api_yard_proto_msgTypes[100]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8826,7 +9083,7 @@ func (x *RunOptions_Ulimit) String() string {
 func (*RunOptions_Ulimit) ProtoMessage() {}
 
 func (x *RunOptions_Ulimit) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[97]
+	mi := &file_api_yard_proto_msgTypes[100]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8879,7 +9136,7 @@ type RunOptions_Tmpfs struct {
 
 func (x *RunOptions_Tmpfs) Reset() {
 	*x = RunOptions_Tmpfs{}
-	mi := &file_api_yard_proto_msgTypes[98]
+	mi := &file_api_yard_proto_msgTypes[101]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8891,7 +9148,7 @@ func (x *RunOptions_Tmpfs) String() string {
 func (*RunOptions_Tmpfs) ProtoMessage() {}
 
 func (x *RunOptions_Tmpfs) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[98]
+	mi := &file_api_yard_proto_msgTypes[101]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8954,6 +9211,68 @@ func (x *RunOptions_Tmpfs) GetReadOnly() bool {
 		return x.ReadOnly
 	}
 	return false
+}
+
+type Report_Row struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// That of the label, which is empty for sandboxes without it.
+	Value string `protobuf:"bytes,1,opt,name=value,proto3" json:"value,omitempty"`
+	// Only among the slowest.
+	Sandbox       string   `protobuf:"bytes,2,opt,name=sandbox,proto3" json:"sandbox,omitempty"`
+	Account       *Account `protobuf:"bytes,3,opt,name=account,proto3" json:"account,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Report_Row) Reset() {
+	*x = Report_Row{}
+	mi := &file_api_yard_proto_msgTypes[123]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Report_Row) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Report_Row) ProtoMessage() {}
+
+func (x *Report_Row) ProtoReflect() protoreflect.Message {
+	mi := &file_api_yard_proto_msgTypes[123]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Report_Row.ProtoReflect.Descriptor instead.
+func (*Report_Row) Descriptor() ([]byte, []int) {
+	return file_api_yard_proto_rawDescGZIP(), []int{76, 0}
+}
+
+func (x *Report_Row) GetValue() string {
+	if x != nil {
+		return x.Value
+	}
+	return ""
+}
+
+func (x *Report_Row) GetSandbox() string {
+	if x != nil {
+		return x.Sandbox
+	}
+	return ""
+}
+
+func (x *Report_Row) GetAccount() *Account {
+	if x != nil {
+		return x.Account
+	}
+	return nil
 }
 
 var File_api_yard_proto protoreflect.FileDescriptor
@@ -9485,7 +9804,7 @@ const file_api_yard_proto_rawDesc = "" +
 	"\x03cpu\x18\x05 \x01(\tR\x03cpu\x12%\n" +
 	"\x04load\x18\x06 \x01(\v2\x11.forkyard.v1.LoadR\x04load\x12\x1c\n" +
 	"\tanswering\x18\a \x01(\bR\tanswering\x12\x18\n" +
-	"\aversion\x18( \x01(\tR\aversion\"\xd2\x05\n" +
+	"\aversion\x18( \x01(\tR\aversion\"\x8b\x06\n" +
 	"\x04Load\x12\x1a\n" +
 	"\bresident\x18\x01 \x01(\rR\bresident\x12\x16\n" +
 	"\x06parked\x18\x02 \x01(\rR\x06parked\x12!\n" +
@@ -9512,7 +9831,10 @@ const file_api_yard_proto_rawDesc = "" +
 	"\x13most_sandbox_memory\x18( \x01(\x04R\x11mostSandboxMemory\x12\x1d\n" +
 	"\n" +
 	"disk_fails\x18Q \x01(\bR\tdiskFails\x12\x17\n" +
-	"\x06moving\x18\xf0\x01 \x01(\rR\x06movingJ\x04\b\r\x10\x0e\"<\n" +
+	"\x06moving\x18\xf0\x01 \x01(\rR\x06moving\x12\x1e\n" +
+	"\n" +
+	"cores_used\x18\xfa\x01 \x01(\x01R\tcoresUsed\x12\x17\n" +
+	"\x06queued\x18\xfb\x01 \x01(\rR\x06queuedJ\x04\b\r\x10\x0e\"<\n" +
 	"\fEvictRequest\x12\x18\n" +
 	"\asandbox\x18\x01 \x01(\tR\asandbox\x12\x12\n" +
 	"\x04host\x18\x02 \x01(\tR\x04host\"4\n" +
@@ -9649,7 +9971,7 @@ const file_api_yard_proto_rawDesc = "" +
 	"\aentries\x18\x01 \x03(\v2\x15.forkyard.v1.LogEntryR\aentries\x12\x18\n" +
 	"\adropped\x18\x02 \x01(\x04R\adropped\x12\x14\n" +
 	"\x05saved\x18\x03 \x01(\bR\x05saved\x12$\n" +
-	"\rmaybe_partial\x18\x96\x01 \x01(\bR\fmaybePartial\"\xbf\x02\n" +
+	"\rmaybe_partial\x18\x96\x01 \x01(\bR\fmaybePartial\"\xf0\x02\n" +
 	"\aPastLog\x12\x18\n" +
 	"\asandbox\x18\x01 \x01(\tR\asandbox\x12\x1e\n" +
 	"\n" +
@@ -9659,12 +9981,38 @@ const file_api_yard_proto_rawDesc = "" +
 	"\x06labels\x18\x04 \x03(\v2 .forkyard.v1.PastLog.LabelsEntryR\x06labels\x120\n" +
 	"\x05ended\x18\x05 \x01(\v2\x1a.google.protobuf.TimestampR\x05ended\x12\x12\n" +
 	"\x04last\x18\x06 \x01(\bR\x04last\x12)\n" +
-	"\x03log\x18\a \x01(\v2\x17.forkyard.v1.CommandLogR\x03log\x1a9\n" +
+	"\x03log\x18\a \x01(\v2\x17.forkyard.v1.CommandLogR\x03log\x12/\n" +
+	"\aaccount\x18\xfa\x01 \x01(\v2\x14.forkyard.v1.AccountR\aaccount\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"4\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xde\x01\n" +
+	"\aAccount\x12\x1c\n" +
+	"\tsandboxes\x18\x01 \x01(\x04R\tsandboxes\x12\x16\n" +
+	"\x06voided\x18\x02 \x01(\x04R\x06voided\x12\x15\n" +
+	"\x06cpu_us\x18\x03 \x01(\x04R\x05cpuUs\x12!\n" +
+	"\fstored_bytes\x18\x04 \x01(\x04R\vstoredBytes\x12\x1a\n" +
+	"\bcommands\x18\x05 \x01(\x04R\bcommands\x12\x1d\n" +
+	"\n" +
+	"command_us\x18\x06 \x01(\x03R\tcommandUs\x12(\n" +
+	"\x04lost\x18\a \x01(\v2\x14.forkyard.v1.StalledR\x04lost\"\x9a\x01\n" +
+	"\rReportRequest\x12>\n" +
+	"\x06labels\x18\x01 \x03(\v2&.forkyard.v1.ReportRequest.LabelsEntryR\x06labels\x12\x0e\n" +
+	"\x02by\x18\x02 \x01(\tR\x02by\x1a9\n" +
+	"\vLabelsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\x93\x02\n" +
+	"\x06Report\x12*\n" +
+	"\x05total\x18\x01 \x01(\v2\x14.forkyard.v1.AccountR\x05total\x12/\n" +
+	"\x06groups\x18\x02 \x03(\v2\x17.forkyard.v1.Report.RowR\x06groups\x121\n" +
+	"\aslowest\x18\x03 \x03(\v2\x17.forkyard.v1.Report.RowR\aslowest\x12\x12\n" +
+	"\x04gaps\x18\x04 \x03(\tR\x04gaps\x1ae\n" +
+	"\x03Row\x12\x14\n" +
+	"\x05value\x18\x01 \x01(\tR\x05value\x12\x18\n" +
+	"\asandbox\x18\x02 \x01(\tR\asandbox\x12.\n" +
+	"\aaccount\x18\x03 \x01(\v2\x14.forkyard.v1.AccountR\aaccount\"Q\n" +
 	"\bPastLogs\x12(\n" +
-	"\x04logs\x18\x01 \x03(\v2\x14.forkyard.v1.PastLogR\x04logs\"\xe6\x02\n" +
+	"\x04logs\x18\x01 \x03(\v2\x14.forkyard.v1.PastLogR\x04logs\x12\x1b\n" +
+	"\baccounts\x18\xfa\x01 \x01(\bR\baccounts\"\xe6\x02\n" +
 	"\bLogEntry\x12\x18\n" +
 	"\acommand\x18\x01 \x01(\tR\acommand\x12\x18\n" +
 	"\asandbox\x18\x02 \x01(\tR\asandbox\x124\n" +
@@ -9845,7 +10193,7 @@ const file_api_yard_proto_rawDesc = "" +
 	"\x05beats\x18J \x01(\bR\x05beats\"4\n" +
 	"\fDialResponse\x12\x12\n" +
 	"\x04data\x18\x01 \x01(\fR\x04data\x12\x10\n" +
-	"\x03end\x18F \x01(\bR\x03end2\x80\x13\n" +
+	"\x03end\x18F \x01(\bR\x03end2\xbe\x13\n" +
 	"\x04Yard\x12;\n" +
 	"\x04Fork\x12\x18.forkyard.v1.ForkRequest\x1a\x19.forkyard.v1.ForkResponse\x12B\n" +
 	"\vAbandonFork\x12\x1f.forkyard.v1.AbandonForkRequest\x1a\x12.forkyard.v1.Empty\x12:\n" +
@@ -9867,7 +10215,8 @@ const file_api_yard_proto_rawDesc = "" +
 	"\x0fDeleteSnapshots\x12#.forkyard.v1.DeleteSnapshotsRequest\x1a$.forkyard.v1.DeleteSnapshotsResponse\x12=\n" +
 	"\x04Diff\x12\x18.forkyard.v1.DiffRequest\x1a\x19.forkyard.v1.DiffResponse0\x01\x12:\n" +
 	"\x06GetLog\x12\x17.forkyard.v1.GetRequest\x1a\x17.forkyard.v1.CommandLog\x12;\n" +
-	"\bListLogs\x12\x18.forkyard.v1.ListRequest\x1a\x15.forkyard.v1.PastLogs\x12>\n" +
+	"\bListLogs\x12\x18.forkyard.v1.ListRequest\x1a\x15.forkyard.v1.PastLogs\x12<\n" +
+	"\tGetReport\x12\x1a.forkyard.v1.ReportRequest\x1a\x13.forkyard.v1.Report\x12>\n" +
 	"\bRenewRun\x12\x1c.forkyard.v1.RenewRunRequest\x1a\x14.forkyard.v1.Renewal\x128\n" +
 	"\tForgetRun\x12\x17.forkyard.v1.GetRequest\x1a\x12.forkyard.v1.Empty\x12D\n" +
 	"\vImportImage\x12\x1f.forkyard.v1.ImportImageRequest\x1a\x12.forkyard.v1.Image(\x01\x12>\n" +
@@ -9920,7 +10269,7 @@ func file_api_yard_proto_rawDescGZIP() []byte {
 }
 
 var file_api_yard_proto_enumTypes = make([]protoimpl.EnumInfo, 6)
-var file_api_yard_proto_msgTypes = make([]protoimpl.MessageInfo, 122)
+var file_api_yard_proto_msgTypes = make([]protoimpl.MessageInfo, 127)
 var file_api_yard_proto_goTypes = []any{
 	(Failure_Kind)(0),               // 0: forkyard.v1.Failure.Kind
 	(ContainerStatus_State)(0),      // 1: forkyard.v1.ContainerStatus.State
@@ -10002,78 +10351,83 @@ var file_api_yard_proto_goTypes = []any{
 	(*Exit)(nil),                    // 77: forkyard.v1.Exit
 	(*CommandLog)(nil),              // 78: forkyard.v1.CommandLog
 	(*PastLog)(nil),                 // 79: forkyard.v1.PastLog
-	(*PastLogs)(nil),                // 80: forkyard.v1.PastLogs
-	(*LogEntry)(nil),                // 81: forkyard.v1.LogEntry
-	(*Stalled)(nil),                 // 82: forkyard.v1.Stalled
-	(*AttachRequest)(nil),           // 83: forkyard.v1.AttachRequest
-	(*InputRequest)(nil),            // 84: forkyard.v1.InputRequest
-	(*SignalRequest)(nil),           // 85: forkyard.v1.SignalRequest
-	(*ResizeRequest)(nil),           // 86: forkyard.v1.ResizeRequest
-	(*CommandInfo)(nil),             // 87: forkyard.v1.CommandInfo
-	(*ListCommandsResponse)(nil),    // 88: forkyard.v1.ListCommandsResponse
-	(*SavedCalls)(nil),              // 89: forkyard.v1.SavedCalls
-	(*ReadFileRequest)(nil),         // 90: forkyard.v1.ReadFileRequest
-	(*ReadFileResponse)(nil),        // 91: forkyard.v1.ReadFileResponse
-	(*WriteFileRequest)(nil),        // 92: forkyard.v1.WriteFileRequest
-	(*WriteArchiveRequest)(nil),     // 93: forkyard.v1.WriteArchiveRequest
-	(*PathRequest)(nil),             // 94: forkyard.v1.PathRequest
-	(*MoveRequest)(nil),             // 95: forkyard.v1.MoveRequest
-	(*FileInfo)(nil),                // 96: forkyard.v1.FileInfo
-	(*StatResponse)(nil),            // 97: forkyard.v1.StatResponse
-	(*ListDirResponse)(nil),         // 98: forkyard.v1.ListDirResponse
-	(*DialRequest)(nil),             // 99: forkyard.v1.DialRequest
-	(*DialResponse)(nil),            // 100: forkyard.v1.DialResponse
-	nil,                             // 101: forkyard.v1.Spec.EnvEntry
-	nil,                             // 102: forkyard.v1.Spec.ServicesEntry
-	(*RunOptions_Ulimit)(nil),       // 103: forkyard.v1.RunOptions.Ulimit
-	(*RunOptions_Tmpfs)(nil),        // 104: forkyard.v1.RunOptions.Tmpfs
-	nil,                             // 105: forkyard.v1.Container.EnvEntry
-	nil,                             // 106: forkyard.v1.Service.HeadersEntry
-	nil,                             // 107: forkyard.v1.Sandbox.LabelsEntry
-	nil,                             // 108: forkyard.v1.Snapshot.LabelsEntry
-	nil,                             // 109: forkyard.v1.ForkRequest.LabelsEntry
-	nil,                             // 110: forkyard.v1.ForkRequest.DigestsEntry
-	nil,                             // 111: forkyard.v1.DeleteSnapshotsRequest.LabelsEntry
-	nil,                             // 112: forkyard.v1.ListRequest.LabelsEntry
-	nil,                             // 113: forkyard.v1.UpdateRequest.LabelsEntry
-	nil,                             // 114: forkyard.v1.BatchRequest.LabelsEntry
-	nil,                             // 115: forkyard.v1.BatchRequest.GenerationsEntry
-	nil,                             // 116: forkyard.v1.BatchRequest.ServicesEntry
-	nil,                             // 117: forkyard.v1.TakeSnapshotRequest.LabelsEntry
-	nil,                             // 118: forkyard.v1.RollbackRequest.DigestsEntry
-	nil,                             // 119: forkyard.v1.BuildImageRequest.ArgsEntry
-	nil,                             // 120: forkyard.v1.StatusResponse.JanitorVersionsEntry
-	nil,                             // 121: forkyard.v1.StatusResponse.GatewayVersionsEntry
-	nil,                             // 122: forkyard.v1.ExecRequest.EnvEntry
-	nil,                             // 123: forkyard.v1.ExecRequest.SnapshotLabelsEntry
-	nil,                             // 124: forkyard.v1.PastLog.LabelsEntry
-	nil,                             // 125: forkyard.v1.CommandInfo.EnvEntry
-	nil,                             // 126: forkyard.v1.WriteFileRequest.MetadataEntry
-	nil,                             // 127: forkyard.v1.FileInfo.MetadataEntry
-	(*durationpb.Duration)(nil),     // 128: google.protobuf.Duration
-	(*timestamppb.Timestamp)(nil),   // 129: google.protobuf.Timestamp
+	(*Account)(nil),                 // 80: forkyard.v1.Account
+	(*ReportRequest)(nil),           // 81: forkyard.v1.ReportRequest
+	(*Report)(nil),                  // 82: forkyard.v1.Report
+	(*PastLogs)(nil),                // 83: forkyard.v1.PastLogs
+	(*LogEntry)(nil),                // 84: forkyard.v1.LogEntry
+	(*Stalled)(nil),                 // 85: forkyard.v1.Stalled
+	(*AttachRequest)(nil),           // 86: forkyard.v1.AttachRequest
+	(*InputRequest)(nil),            // 87: forkyard.v1.InputRequest
+	(*SignalRequest)(nil),           // 88: forkyard.v1.SignalRequest
+	(*ResizeRequest)(nil),           // 89: forkyard.v1.ResizeRequest
+	(*CommandInfo)(nil),             // 90: forkyard.v1.CommandInfo
+	(*ListCommandsResponse)(nil),    // 91: forkyard.v1.ListCommandsResponse
+	(*SavedCalls)(nil),              // 92: forkyard.v1.SavedCalls
+	(*ReadFileRequest)(nil),         // 93: forkyard.v1.ReadFileRequest
+	(*ReadFileResponse)(nil),        // 94: forkyard.v1.ReadFileResponse
+	(*WriteFileRequest)(nil),        // 95: forkyard.v1.WriteFileRequest
+	(*WriteArchiveRequest)(nil),     // 96: forkyard.v1.WriteArchiveRequest
+	(*PathRequest)(nil),             // 97: forkyard.v1.PathRequest
+	(*MoveRequest)(nil),             // 98: forkyard.v1.MoveRequest
+	(*FileInfo)(nil),                // 99: forkyard.v1.FileInfo
+	(*StatResponse)(nil),            // 100: forkyard.v1.StatResponse
+	(*ListDirResponse)(nil),         // 101: forkyard.v1.ListDirResponse
+	(*DialRequest)(nil),             // 102: forkyard.v1.DialRequest
+	(*DialResponse)(nil),            // 103: forkyard.v1.DialResponse
+	nil,                             // 104: forkyard.v1.Spec.EnvEntry
+	nil,                             // 105: forkyard.v1.Spec.ServicesEntry
+	(*RunOptions_Ulimit)(nil),       // 106: forkyard.v1.RunOptions.Ulimit
+	(*RunOptions_Tmpfs)(nil),        // 107: forkyard.v1.RunOptions.Tmpfs
+	nil,                             // 108: forkyard.v1.Container.EnvEntry
+	nil,                             // 109: forkyard.v1.Service.HeadersEntry
+	nil,                             // 110: forkyard.v1.Sandbox.LabelsEntry
+	nil,                             // 111: forkyard.v1.Snapshot.LabelsEntry
+	nil,                             // 112: forkyard.v1.ForkRequest.LabelsEntry
+	nil,                             // 113: forkyard.v1.ForkRequest.DigestsEntry
+	nil,                             // 114: forkyard.v1.DeleteSnapshotsRequest.LabelsEntry
+	nil,                             // 115: forkyard.v1.ListRequest.LabelsEntry
+	nil,                             // 116: forkyard.v1.UpdateRequest.LabelsEntry
+	nil,                             // 117: forkyard.v1.BatchRequest.LabelsEntry
+	nil,                             // 118: forkyard.v1.BatchRequest.GenerationsEntry
+	nil,                             // 119: forkyard.v1.BatchRequest.ServicesEntry
+	nil,                             // 120: forkyard.v1.TakeSnapshotRequest.LabelsEntry
+	nil,                             // 121: forkyard.v1.RollbackRequest.DigestsEntry
+	nil,                             // 122: forkyard.v1.BuildImageRequest.ArgsEntry
+	nil,                             // 123: forkyard.v1.StatusResponse.JanitorVersionsEntry
+	nil,                             // 124: forkyard.v1.StatusResponse.GatewayVersionsEntry
+	nil,                             // 125: forkyard.v1.ExecRequest.EnvEntry
+	nil,                             // 126: forkyard.v1.ExecRequest.SnapshotLabelsEntry
+	nil,                             // 127: forkyard.v1.PastLog.LabelsEntry
+	nil,                             // 128: forkyard.v1.ReportRequest.LabelsEntry
+	(*Report_Row)(nil),              // 129: forkyard.v1.Report.Row
+	nil,                             // 130: forkyard.v1.CommandInfo.EnvEntry
+	nil,                             // 131: forkyard.v1.WriteFileRequest.MetadataEntry
+	nil,                             // 132: forkyard.v1.FileInfo.MetadataEntry
+	(*durationpb.Duration)(nil),     // 133: google.protobuf.Duration
+	(*timestamppb.Timestamp)(nil),   // 134: google.protobuf.Timestamp
 }
 var file_api_yard_proto_depIdxs = []int32{
 	0,   // 0: forkyard.v1.Failure.kind:type_name -> forkyard.v1.Failure.Kind
-	128, // 1: forkyard.v1.Failure.retry_after:type_name -> google.protobuf.Duration
+	133, // 1: forkyard.v1.Failure.retry_after:type_name -> google.protobuf.Duration
 	8,   // 2: forkyard.v1.Failure.saved:type_name -> forkyard.v1.Saved
 	9,   // 3: forkyard.v1.Failure.salvage:type_name -> forkyard.v1.Salvage
 	77,  // 4: forkyard.v1.Failure.exit:type_name -> forkyard.v1.Exit
 	7,   // 5: forkyard.v1.Failure.otherwise:type_name -> forkyard.v1.Failure
-	129, // 6: forkyard.v1.Saved.at:type_name -> google.protobuf.Timestamp
+	134, // 6: forkyard.v1.Saved.at:type_name -> google.protobuf.Timestamp
 	11,  // 7: forkyard.v1.Spec.limits:type_name -> forkyard.v1.Limits
 	12,  // 8: forkyard.v1.Spec.network:type_name -> forkyard.v1.Network
-	101, // 9: forkyard.v1.Spec.env:type_name -> forkyard.v1.Spec.EnvEntry
+	104, // 9: forkyard.v1.Spec.env:type_name -> forkyard.v1.Spec.EnvEntry
 	23,  // 10: forkyard.v1.Spec.startup:type_name -> forkyard.v1.Startup
-	102, // 11: forkyard.v1.Spec.services:type_name -> forkyard.v1.Spec.ServicesEntry
-	128, // 12: forkyard.v1.Spec.save_every:type_name -> google.protobuf.Duration
+	105, // 11: forkyard.v1.Spec.services:type_name -> forkyard.v1.Spec.ServicesEntry
+	133, // 12: forkyard.v1.Spec.save_every:type_name -> google.protobuf.Duration
 	21,  // 13: forkyard.v1.Spec.restrictions:type_name -> forkyard.v1.Restrictions
 	15,  // 14: forkyard.v1.Spec.containers:type_name -> forkyard.v1.Container
 	14,  // 15: forkyard.v1.Spec.run_options:type_name -> forkyard.v1.RunOptions
 	19,  // 16: forkyard.v1.RunOptions.extra_hosts:type_name -> forkyard.v1.HostEntry
-	103, // 17: forkyard.v1.RunOptions.ulimits:type_name -> forkyard.v1.RunOptions.Ulimit
-	104, // 18: forkyard.v1.RunOptions.tmpfs:type_name -> forkyard.v1.RunOptions.Tmpfs
-	105, // 19: forkyard.v1.Container.env:type_name -> forkyard.v1.Container.EnvEntry
+	106, // 17: forkyard.v1.RunOptions.ulimits:type_name -> forkyard.v1.RunOptions.Ulimit
+	107, // 18: forkyard.v1.RunOptions.tmpfs:type_name -> forkyard.v1.RunOptions.Tmpfs
+	108, // 19: forkyard.v1.Container.env:type_name -> forkyard.v1.Container.EnvEntry
 	17,  // 20: forkyard.v1.Container.mounts:type_name -> forkyard.v1.Mount
 	19,  // 21: forkyard.v1.Container.extra_hosts:type_name -> forkyard.v1.HostEntry
 	23,  // 22: forkyard.v1.Container.startup:type_name -> forkyard.v1.Startup
@@ -10081,227 +10435,236 @@ var file_api_yard_proto_depIdxs = []int32{
 	16,  // 24: forkyard.v1.Container.restart:type_name -> forkyard.v1.Restart
 	1,   // 25: forkyard.v1.ContainerStatus.state:type_name -> forkyard.v1.ContainerStatus.State
 	2,   // 26: forkyard.v1.Dependency.condition:type_name -> forkyard.v1.Dependency.Condition
-	106, // 27: forkyard.v1.Service.headers:type_name -> forkyard.v1.Service.HeadersEntry
+	109, // 27: forkyard.v1.Service.headers:type_name -> forkyard.v1.Service.HeadersEntry
 	3,   // 28: forkyard.v1.Sandbox.state:type_name -> forkyard.v1.Sandbox.State
 	13,  // 29: forkyard.v1.Sandbox.spec:type_name -> forkyard.v1.Spec
-	107, // 30: forkyard.v1.Sandbox.labels:type_name -> forkyard.v1.Sandbox.LabelsEntry
+	110, // 30: forkyard.v1.Sandbox.labels:type_name -> forkyard.v1.Sandbox.LabelsEntry
 	8,   // 31: forkyard.v1.Sandbox.saved:type_name -> forkyard.v1.Saved
-	129, // 32: forkyard.v1.Sandbox.created:type_name -> google.protobuf.Timestamp
-	129, // 33: forkyard.v1.Sandbox.expires:type_name -> google.protobuf.Timestamp
+	134, // 32: forkyard.v1.Sandbox.created:type_name -> google.protobuf.Timestamp
+	134, // 33: forkyard.v1.Sandbox.expires:type_name -> google.protobuf.Timestamp
 	25,  // 34: forkyard.v1.Sandbox.usage:type_name -> forkyard.v1.Usage
-	128, // 35: forkyard.v1.Sandbox.ttl:type_name -> google.protobuf.Duration
+	133, // 35: forkyard.v1.Sandbox.ttl:type_name -> google.protobuf.Duration
 	18,  // 36: forkyard.v1.Usage.containers:type_name -> forkyard.v1.ContainerStatus
 	13,  // 37: forkyard.v1.Snapshot.spec:type_name -> forkyard.v1.Spec
-	108, // 38: forkyard.v1.Snapshot.labels:type_name -> forkyard.v1.Snapshot.LabelsEntry
-	129, // 39: forkyard.v1.Snapshot.created:type_name -> google.protobuf.Timestamp
-	129, // 40: forkyard.v1.Snapshot.expires:type_name -> google.protobuf.Timestamp
+	111, // 38: forkyard.v1.Snapshot.labels:type_name -> forkyard.v1.Snapshot.LabelsEntry
+	134, // 39: forkyard.v1.Snapshot.created:type_name -> google.protobuf.Timestamp
+	134, // 40: forkyard.v1.Snapshot.expires:type_name -> google.protobuf.Timestamp
 	10,  // 41: forkyard.v1.Snapshot.timing:type_name -> forkyard.v1.Timing
 	13,  // 42: forkyard.v1.Image.spec:type_name -> forkyard.v1.Spec
-	129, // 43: forkyard.v1.Image.created:type_name -> google.protobuf.Timestamp
+	134, // 43: forkyard.v1.Image.created:type_name -> google.protobuf.Timestamp
 	27,  // 44: forkyard.v1.GetRequest.only_if:type_name -> forkyard.v1.Image
 	31,  // 45: forkyard.v1.ForkRequest.replaces:type_name -> forkyard.v1.Replaced
 	13,  // 46: forkyard.v1.ForkRequest.spec:type_name -> forkyard.v1.Spec
-	109, // 47: forkyard.v1.ForkRequest.labels:type_name -> forkyard.v1.ForkRequest.LabelsEntry
-	128, // 48: forkyard.v1.ForkRequest.ttl:type_name -> google.protobuf.Duration
-	128, // 49: forkyard.v1.ForkRequest.queue:type_name -> google.protobuf.Duration
+	112, // 47: forkyard.v1.ForkRequest.labels:type_name -> forkyard.v1.ForkRequest.LabelsEntry
+	133, // 48: forkyard.v1.ForkRequest.ttl:type_name -> google.protobuf.Duration
+	133, // 49: forkyard.v1.ForkRequest.queue:type_name -> google.protobuf.Duration
 	33,  // 50: forkyard.v1.ForkRequest.grafts:type_name -> forkyard.v1.Graft
-	110, // 51: forkyard.v1.ForkRequest.digests:type_name -> forkyard.v1.ForkRequest.DigestsEntry
+	113, // 51: forkyard.v1.ForkRequest.digests:type_name -> forkyard.v1.ForkRequest.DigestsEntry
 	27,  // 52: forkyard.v1.ForkRequest.only_if:type_name -> forkyard.v1.Image
-	111, // 53: forkyard.v1.DeleteSnapshotsRequest.labels:type_name -> forkyard.v1.DeleteSnapshotsRequest.LabelsEntry
-	128, // 54: forkyard.v1.RenewRunRequest.lease:type_name -> google.protobuf.Duration
-	128, // 55: forkyard.v1.RenewRunRequest.keep:type_name -> google.protobuf.Duration
+	114, // 53: forkyard.v1.DeleteSnapshotsRequest.labels:type_name -> forkyard.v1.DeleteSnapshotsRequest.LabelsEntry
+	133, // 54: forkyard.v1.RenewRunRequest.lease:type_name -> google.protobuf.Duration
+	133, // 55: forkyard.v1.RenewRunRequest.keep:type_name -> google.protobuf.Duration
 	37,  // 56: forkyard.v1.RenewRunRequest.last:type_name -> forkyard.v1.Renewal
-	129, // 57: forkyard.v1.Renewal.at:type_name -> google.protobuf.Timestamp
-	129, // 58: forkyard.v1.Renewal.others_lapse:type_name -> google.protobuf.Timestamp
-	129, // 59: forkyard.v1.Renewal.others_end:type_name -> google.protobuf.Timestamp
+	134, // 57: forkyard.v1.Renewal.at:type_name -> google.protobuf.Timestamp
+	134, // 58: forkyard.v1.Renewal.others_lapse:type_name -> google.protobuf.Timestamp
+	134, // 59: forkyard.v1.Renewal.others_end:type_name -> google.protobuf.Timestamp
 	24,  // 60: forkyard.v1.ForkResponse.sandboxes:type_name -> forkyard.v1.Sandbox
 	10,  // 61: forkyard.v1.ForkResponse.timing:type_name -> forkyard.v1.Timing
-	112, // 62: forkyard.v1.ListRequest.labels:type_name -> forkyard.v1.ListRequest.LabelsEntry
+	115, // 62: forkyard.v1.ListRequest.labels:type_name -> forkyard.v1.ListRequest.LabelsEntry
 	24,  // 63: forkyard.v1.ListSandboxesResponse.sandboxes:type_name -> forkyard.v1.Sandbox
 	26,  // 64: forkyard.v1.ListSnapshotsResponse.snapshots:type_name -> forkyard.v1.Snapshot
 	28,  // 65: forkyard.v1.UpdateRequest.target:type_name -> forkyard.v1.Target
-	128, // 66: forkyard.v1.UpdateRequest.ttl:type_name -> google.protobuf.Duration
+	133, // 66: forkyard.v1.UpdateRequest.ttl:type_name -> google.protobuf.Duration
 	12,  // 67: forkyard.v1.UpdateRequest.network:type_name -> forkyard.v1.Network
-	113, // 68: forkyard.v1.UpdateRequest.labels:type_name -> forkyard.v1.UpdateRequest.LabelsEntry
-	114, // 69: forkyard.v1.BatchRequest.labels:type_name -> forkyard.v1.BatchRequest.LabelsEntry
-	128, // 70: forkyard.v1.BatchRequest.queue:type_name -> google.protobuf.Duration
-	128, // 71: forkyard.v1.BatchRequest.deadline:type_name -> google.protobuf.Duration
-	115, // 72: forkyard.v1.BatchRequest.generations:type_name -> forkyard.v1.BatchRequest.GenerationsEntry
-	116, // 73: forkyard.v1.BatchRequest.services:type_name -> forkyard.v1.BatchRequest.ServicesEntry
+	116, // 68: forkyard.v1.UpdateRequest.labels:type_name -> forkyard.v1.UpdateRequest.LabelsEntry
+	117, // 69: forkyard.v1.BatchRequest.labels:type_name -> forkyard.v1.BatchRequest.LabelsEntry
+	133, // 70: forkyard.v1.BatchRequest.queue:type_name -> google.protobuf.Duration
+	133, // 71: forkyard.v1.BatchRequest.deadline:type_name -> google.protobuf.Duration
+	118, // 72: forkyard.v1.BatchRequest.generations:type_name -> forkyard.v1.BatchRequest.GenerationsEntry
+	119, // 73: forkyard.v1.BatchRequest.services:type_name -> forkyard.v1.BatchRequest.ServicesEntry
 	47,  // 74: forkyard.v1.Progress.outcomes:type_name -> forkyard.v1.Outcome
 	7,   // 75: forkyard.v1.Outcome.failure:type_name -> forkyard.v1.Failure
 	10,  // 76: forkyard.v1.Outcome.timing:type_name -> forkyard.v1.Timing
 	28,  // 77: forkyard.v1.TakeSnapshotRequest.target:type_name -> forkyard.v1.Target
-	117, // 78: forkyard.v1.TakeSnapshotRequest.labels:type_name -> forkyard.v1.TakeSnapshotRequest.LabelsEntry
-	128, // 79: forkyard.v1.TakeSnapshotRequest.ttl:type_name -> google.protobuf.Duration
+	120, // 78: forkyard.v1.TakeSnapshotRequest.labels:type_name -> forkyard.v1.TakeSnapshotRequest.LabelsEntry
+	133, // 79: forkyard.v1.TakeSnapshotRequest.ttl:type_name -> google.protobuf.Duration
 	28,  // 80: forkyard.v1.RollbackRequest.target:type_name -> forkyard.v1.Target
-	118, // 81: forkyard.v1.RollbackRequest.digests:type_name -> forkyard.v1.RollbackRequest.DigestsEntry
+	121, // 81: forkyard.v1.RollbackRequest.digests:type_name -> forkyard.v1.RollbackRequest.DigestsEntry
 	52,  // 82: forkyard.v1.DiffResponse.changes:type_name -> forkyard.v1.Change
 	4,   // 83: forkyard.v1.Change.kind:type_name -> forkyard.v1.Change.Kind
 	13,  // 84: forkyard.v1.ImportImageRequest.spec:type_name -> forkyard.v1.Spec
-	119, // 85: forkyard.v1.BuildImageRequest.args:type_name -> forkyard.v1.BuildImageRequest.ArgsEntry
+	122, // 85: forkyard.v1.BuildImageRequest.args:type_name -> forkyard.v1.BuildImageRequest.ArgsEntry
 	12,  // 86: forkyard.v1.BuildImageRequest.network:type_name -> forkyard.v1.Network
 	27,  // 87: forkyard.v1.NameImageRequest.only_if:type_name -> forkyard.v1.Image
 	27,  // 88: forkyard.v1.ListImagesResponse.images:type_name -> forkyard.v1.Image
 	63,  // 89: forkyard.v1.StatusResponse.hosts:type_name -> forkyard.v1.HostStatus
-	120, // 90: forkyard.v1.StatusResponse.janitor_versions:type_name -> forkyard.v1.StatusResponse.JanitorVersionsEntry
-	121, // 91: forkyard.v1.StatusResponse.gateway_versions:type_name -> forkyard.v1.StatusResponse.GatewayVersionsEntry
+	123, // 90: forkyard.v1.StatusResponse.janitor_versions:type_name -> forkyard.v1.StatusResponse.JanitorVersionsEntry
+	124, // 91: forkyard.v1.StatusResponse.gateway_versions:type_name -> forkyard.v1.StatusResponse.GatewayVersionsEntry
 	64,  // 92: forkyard.v1.HostStatus.load:type_name -> forkyard.v1.Load
-	82,  // 93: forkyard.v1.GuestResponse.stalled:type_name -> forkyard.v1.Stalled
+	85,  // 93: forkyard.v1.GuestResponse.stalled:type_name -> forkyard.v1.Stalled
 	28,  // 94: forkyard.v1.ExecRequest.target:type_name -> forkyard.v1.Target
-	122, // 95: forkyard.v1.ExecRequest.env:type_name -> forkyard.v1.ExecRequest.EnvEntry
-	128, // 96: forkyard.v1.ExecRequest.timeout:type_name -> google.protobuf.Duration
+	125, // 95: forkyard.v1.ExecRequest.env:type_name -> forkyard.v1.ExecRequest.EnvEntry
+	133, // 96: forkyard.v1.ExecRequest.timeout:type_name -> google.protobuf.Duration
 	74,  // 97: forkyard.v1.ExecRequest.pty:type_name -> forkyard.v1.Window
-	123, // 98: forkyard.v1.ExecRequest.snapshot_labels:type_name -> forkyard.v1.ExecRequest.SnapshotLabelsEntry
+	126, // 98: forkyard.v1.ExecRequest.snapshot_labels:type_name -> forkyard.v1.ExecRequest.SnapshotLabelsEntry
 	73,  // 99: forkyard.v1.ExecRequest.keep:type_name -> forkyard.v1.Keep
 	76,  // 100: forkyard.v1.ExecEvent.started:type_name -> forkyard.v1.Started
 	77,  // 101: forkyard.v1.ExecEvent.exit:type_name -> forkyard.v1.Exit
-	82,  // 102: forkyard.v1.Started.stalled:type_name -> forkyard.v1.Stalled
+	85,  // 102: forkyard.v1.Started.stalled:type_name -> forkyard.v1.Stalled
 	26,  // 103: forkyard.v1.Exit.snapshot:type_name -> forkyard.v1.Snapshot
 	10,  // 104: forkyard.v1.Exit.timing:type_name -> forkyard.v1.Timing
-	82,  // 105: forkyard.v1.Exit.stalled:type_name -> forkyard.v1.Stalled
-	81,  // 106: forkyard.v1.CommandLog.entries:type_name -> forkyard.v1.LogEntry
-	124, // 107: forkyard.v1.PastLog.labels:type_name -> forkyard.v1.PastLog.LabelsEntry
-	129, // 108: forkyard.v1.PastLog.ended:type_name -> google.protobuf.Timestamp
+	85,  // 105: forkyard.v1.Exit.stalled:type_name -> forkyard.v1.Stalled
+	84,  // 106: forkyard.v1.CommandLog.entries:type_name -> forkyard.v1.LogEntry
+	127, // 107: forkyard.v1.PastLog.labels:type_name -> forkyard.v1.PastLog.LabelsEntry
+	134, // 108: forkyard.v1.PastLog.ended:type_name -> google.protobuf.Timestamp
 	78,  // 109: forkyard.v1.PastLog.log:type_name -> forkyard.v1.CommandLog
-	79,  // 110: forkyard.v1.PastLogs.logs:type_name -> forkyard.v1.PastLog
-	129, // 111: forkyard.v1.LogEntry.started:type_name -> google.protobuf.Timestamp
-	77,  // 112: forkyard.v1.LogEntry.exit:type_name -> forkyard.v1.Exit
-	28,  // 113: forkyard.v1.AttachRequest.target:type_name -> forkyard.v1.Target
-	28,  // 114: forkyard.v1.InputRequest.target:type_name -> forkyard.v1.Target
-	28,  // 115: forkyard.v1.SignalRequest.target:type_name -> forkyard.v1.Target
-	28,  // 116: forkyard.v1.ResizeRequest.target:type_name -> forkyard.v1.Target
-	74,  // 117: forkyard.v1.ResizeRequest.window:type_name -> forkyard.v1.Window
-	125, // 118: forkyard.v1.CommandInfo.env:type_name -> forkyard.v1.CommandInfo.EnvEntry
-	87,  // 119: forkyard.v1.ListCommandsResponse.commands:type_name -> forkyard.v1.CommandInfo
-	87,  // 120: forkyard.v1.ListCommandsResponse.ended:type_name -> forkyard.v1.CommandInfo
-	89,  // 121: forkyard.v1.ListCommandsResponse.started_from:type_name -> forkyard.v1.SavedCalls
-	18,  // 122: forkyard.v1.ListCommandsResponse.containers:type_name -> forkyard.v1.ContainerStatus
-	28,  // 123: forkyard.v1.ReadFileRequest.target:type_name -> forkyard.v1.Target
-	28,  // 124: forkyard.v1.WriteFileRequest.target:type_name -> forkyard.v1.Target
-	126, // 125: forkyard.v1.WriteFileRequest.metadata:type_name -> forkyard.v1.WriteFileRequest.MetadataEntry
-	28,  // 126: forkyard.v1.WriteArchiveRequest.target:type_name -> forkyard.v1.Target
-	5,   // 127: forkyard.v1.WriteArchiveRequest.links:type_name -> forkyard.v1.WriteArchiveRequest.Links
-	28,  // 128: forkyard.v1.PathRequest.target:type_name -> forkyard.v1.Target
-	28,  // 129: forkyard.v1.MoveRequest.target:type_name -> forkyard.v1.Target
-	129, // 130: forkyard.v1.FileInfo.modified:type_name -> google.protobuf.Timestamp
-	127, // 131: forkyard.v1.FileInfo.metadata:type_name -> forkyard.v1.FileInfo.MetadataEntry
-	96,  // 132: forkyard.v1.StatResponse.info:type_name -> forkyard.v1.FileInfo
-	96,  // 133: forkyard.v1.ListDirResponse.entries:type_name -> forkyard.v1.FileInfo
-	28,  // 134: forkyard.v1.DialRequest.target:type_name -> forkyard.v1.Target
-	22,  // 135: forkyard.v1.Spec.ServicesEntry.value:type_name -> forkyard.v1.Service
-	22,  // 136: forkyard.v1.BatchRequest.ServicesEntry.value:type_name -> forkyard.v1.Service
-	30,  // 137: forkyard.v1.Yard.Fork:input_type -> forkyard.v1.ForkRequest
-	39,  // 138: forkyard.v1.Yard.AbandonFork:input_type -> forkyard.v1.AbandonForkRequest
-	6,   // 139: forkyard.v1.Yard.WatchSilence:input_type -> forkyard.v1.Empty
-	29,  // 140: forkyard.v1.Yard.GetSandbox:input_type -> forkyard.v1.GetRequest
-	41,  // 141: forkyard.v1.Yard.ListSandboxes:input_type -> forkyard.v1.ListRequest
-	44,  // 142: forkyard.v1.Yard.Update:input_type -> forkyard.v1.UpdateRequest
-	45,  // 143: forkyard.v1.Yard.Pause:input_type -> forkyard.v1.BatchRequest
-	45,  // 144: forkyard.v1.Yard.Hold:input_type -> forkyard.v1.BatchRequest
-	45,  // 145: forkyard.v1.Yard.Resume:input_type -> forkyard.v1.BatchRequest
-	45,  // 146: forkyard.v1.Yard.Destroy:input_type -> forkyard.v1.BatchRequest
-	45,  // 147: forkyard.v1.Yard.Park:input_type -> forkyard.v1.BatchRequest
-	48,  // 148: forkyard.v1.Yard.TakeSnapshot:input_type -> forkyard.v1.TakeSnapshotRequest
-	49,  // 149: forkyard.v1.Yard.Rollback:input_type -> forkyard.v1.RollbackRequest
-	29,  // 150: forkyard.v1.Yard.GetSnapshot:input_type -> forkyard.v1.GetRequest
-	41,  // 151: forkyard.v1.Yard.ListSnapshots:input_type -> forkyard.v1.ListRequest
-	29,  // 152: forkyard.v1.Yard.DeleteSnapshot:input_type -> forkyard.v1.GetRequest
-	34,  // 153: forkyard.v1.Yard.DeleteSnapshots:input_type -> forkyard.v1.DeleteSnapshotsRequest
-	50,  // 154: forkyard.v1.Yard.Diff:input_type -> forkyard.v1.DiffRequest
-	29,  // 155: forkyard.v1.Yard.GetLog:input_type -> forkyard.v1.GetRequest
-	41,  // 156: forkyard.v1.Yard.ListLogs:input_type -> forkyard.v1.ListRequest
-	36,  // 157: forkyard.v1.Yard.RenewRun:input_type -> forkyard.v1.RenewRunRequest
-	29,  // 158: forkyard.v1.Yard.ForgetRun:input_type -> forkyard.v1.GetRequest
-	53,  // 159: forkyard.v1.Yard.ImportImage:input_type -> forkyard.v1.ImportImageRequest
-	54,  // 160: forkyard.v1.Yard.PullImage:input_type -> forkyard.v1.PullImageRequest
-	55,  // 161: forkyard.v1.Yard.BuildImage:input_type -> forkyard.v1.BuildImageRequest
-	56,  // 162: forkyard.v1.Yard.NameImage:input_type -> forkyard.v1.NameImageRequest
-	29,  // 163: forkyard.v1.Yard.GetImage:input_type -> forkyard.v1.GetRequest
-	57,  // 164: forkyard.v1.Yard.ListImages:input_type -> forkyard.v1.ListImagesRequest
-	29,  // 165: forkyard.v1.Yard.DeleteImage:input_type -> forkyard.v1.GetRequest
-	59,  // 166: forkyard.v1.Yard.Status:input_type -> forkyard.v1.StatusRequest
-	65,  // 167: forkyard.v1.Yard.Evict:input_type -> forkyard.v1.EvictRequest
-	66,  // 168: forkyard.v1.Yard.Drain:input_type -> forkyard.v1.DrainRequest
-	29,  // 169: forkyard.v1.Yard.ForgetHost:input_type -> forkyard.v1.GetRequest
-	67,  // 170: forkyard.v1.Yard.Collect:input_type -> forkyard.v1.CollectRequest
-	69,  // 171: forkyard.v1.Yard.Fsck:input_type -> forkyard.v1.FsckRequest
-	38,  // 172: forkyard.v1.Yard.DeclareRestore:input_type -> forkyard.v1.DeclareRestoreRequest
-	61,  // 173: forkyard.v1.Yard.RaiseLevel:input_type -> forkyard.v1.RaiseLevelRequest
-	72,  // 174: forkyard.v1.Guest.Exec:input_type -> forkyard.v1.ExecRequest
-	83,  // 175: forkyard.v1.Guest.Attach:input_type -> forkyard.v1.AttachRequest
-	84,  // 176: forkyard.v1.Guest.Input:input_type -> forkyard.v1.InputRequest
-	85,  // 177: forkyard.v1.Guest.Signal:input_type -> forkyard.v1.SignalRequest
-	86,  // 178: forkyard.v1.Guest.Resize:input_type -> forkyard.v1.ResizeRequest
-	28,  // 179: forkyard.v1.Guest.ListCommands:input_type -> forkyard.v1.Target
-	90,  // 180: forkyard.v1.Guest.ReadFile:input_type -> forkyard.v1.ReadFileRequest
-	92,  // 181: forkyard.v1.Guest.WriteFile:input_type -> forkyard.v1.WriteFileRequest
-	93,  // 182: forkyard.v1.Guest.WriteArchive:input_type -> forkyard.v1.WriteArchiveRequest
-	94,  // 183: forkyard.v1.Guest.ReadArchive:input_type -> forkyard.v1.PathRequest
-	94,  // 184: forkyard.v1.Guest.Stat:input_type -> forkyard.v1.PathRequest
-	94,  // 185: forkyard.v1.Guest.ListDir:input_type -> forkyard.v1.PathRequest
-	94,  // 186: forkyard.v1.Guest.MakeDir:input_type -> forkyard.v1.PathRequest
-	94,  // 187: forkyard.v1.Guest.Remove:input_type -> forkyard.v1.PathRequest
-	95,  // 188: forkyard.v1.Guest.Move:input_type -> forkyard.v1.MoveRequest
-	99,  // 189: forkyard.v1.Guest.Dial:input_type -> forkyard.v1.DialRequest
-	40,  // 190: forkyard.v1.Yard.Fork:output_type -> forkyard.v1.ForkResponse
-	6,   // 191: forkyard.v1.Yard.AbandonFork:output_type -> forkyard.v1.Empty
-	32,  // 192: forkyard.v1.Yard.WatchSilence:output_type -> forkyard.v1.Silence
-	24,  // 193: forkyard.v1.Yard.GetSandbox:output_type -> forkyard.v1.Sandbox
-	42,  // 194: forkyard.v1.Yard.ListSandboxes:output_type -> forkyard.v1.ListSandboxesResponse
-	24,  // 195: forkyard.v1.Yard.Update:output_type -> forkyard.v1.Sandbox
-	46,  // 196: forkyard.v1.Yard.Pause:output_type -> forkyard.v1.Progress
-	46,  // 197: forkyard.v1.Yard.Hold:output_type -> forkyard.v1.Progress
-	46,  // 198: forkyard.v1.Yard.Resume:output_type -> forkyard.v1.Progress
-	46,  // 199: forkyard.v1.Yard.Destroy:output_type -> forkyard.v1.Progress
-	46,  // 200: forkyard.v1.Yard.Park:output_type -> forkyard.v1.Progress
-	26,  // 201: forkyard.v1.Yard.TakeSnapshot:output_type -> forkyard.v1.Snapshot
-	24,  // 202: forkyard.v1.Yard.Rollback:output_type -> forkyard.v1.Sandbox
-	26,  // 203: forkyard.v1.Yard.GetSnapshot:output_type -> forkyard.v1.Snapshot
-	43,  // 204: forkyard.v1.Yard.ListSnapshots:output_type -> forkyard.v1.ListSnapshotsResponse
-	6,   // 205: forkyard.v1.Yard.DeleteSnapshot:output_type -> forkyard.v1.Empty
-	35,  // 206: forkyard.v1.Yard.DeleteSnapshots:output_type -> forkyard.v1.DeleteSnapshotsResponse
-	51,  // 207: forkyard.v1.Yard.Diff:output_type -> forkyard.v1.DiffResponse
-	78,  // 208: forkyard.v1.Yard.GetLog:output_type -> forkyard.v1.CommandLog
-	80,  // 209: forkyard.v1.Yard.ListLogs:output_type -> forkyard.v1.PastLogs
-	37,  // 210: forkyard.v1.Yard.RenewRun:output_type -> forkyard.v1.Renewal
-	6,   // 211: forkyard.v1.Yard.ForgetRun:output_type -> forkyard.v1.Empty
-	27,  // 212: forkyard.v1.Yard.ImportImage:output_type -> forkyard.v1.Image
-	27,  // 213: forkyard.v1.Yard.PullImage:output_type -> forkyard.v1.Image
-	27,  // 214: forkyard.v1.Yard.BuildImage:output_type -> forkyard.v1.Image
-	27,  // 215: forkyard.v1.Yard.NameImage:output_type -> forkyard.v1.Image
-	27,  // 216: forkyard.v1.Yard.GetImage:output_type -> forkyard.v1.Image
-	58,  // 217: forkyard.v1.Yard.ListImages:output_type -> forkyard.v1.ListImagesResponse
-	6,   // 218: forkyard.v1.Yard.DeleteImage:output_type -> forkyard.v1.Empty
-	60,  // 219: forkyard.v1.Yard.Status:output_type -> forkyard.v1.StatusResponse
-	6,   // 220: forkyard.v1.Yard.Evict:output_type -> forkyard.v1.Empty
-	46,  // 221: forkyard.v1.Yard.Drain:output_type -> forkyard.v1.Progress
-	6,   // 222: forkyard.v1.Yard.ForgetHost:output_type -> forkyard.v1.Empty
-	68,  // 223: forkyard.v1.Yard.Collect:output_type -> forkyard.v1.CollectResponse
-	70,  // 224: forkyard.v1.Yard.Fsck:output_type -> forkyard.v1.FsckResponse
-	6,   // 225: forkyard.v1.Yard.DeclareRestore:output_type -> forkyard.v1.Empty
-	62,  // 226: forkyard.v1.Yard.RaiseLevel:output_type -> forkyard.v1.RaiseLevelResponse
-	75,  // 227: forkyard.v1.Guest.Exec:output_type -> forkyard.v1.ExecEvent
-	75,  // 228: forkyard.v1.Guest.Attach:output_type -> forkyard.v1.ExecEvent
-	71,  // 229: forkyard.v1.Guest.Input:output_type -> forkyard.v1.GuestResponse
-	71,  // 230: forkyard.v1.Guest.Signal:output_type -> forkyard.v1.GuestResponse
-	71,  // 231: forkyard.v1.Guest.Resize:output_type -> forkyard.v1.GuestResponse
-	88,  // 232: forkyard.v1.Guest.ListCommands:output_type -> forkyard.v1.ListCommandsResponse
-	91,  // 233: forkyard.v1.Guest.ReadFile:output_type -> forkyard.v1.ReadFileResponse
-	71,  // 234: forkyard.v1.Guest.WriteFile:output_type -> forkyard.v1.GuestResponse
-	71,  // 235: forkyard.v1.Guest.WriteArchive:output_type -> forkyard.v1.GuestResponse
-	91,  // 236: forkyard.v1.Guest.ReadArchive:output_type -> forkyard.v1.ReadFileResponse
-	97,  // 237: forkyard.v1.Guest.Stat:output_type -> forkyard.v1.StatResponse
-	98,  // 238: forkyard.v1.Guest.ListDir:output_type -> forkyard.v1.ListDirResponse
-	71,  // 239: forkyard.v1.Guest.MakeDir:output_type -> forkyard.v1.GuestResponse
-	71,  // 240: forkyard.v1.Guest.Remove:output_type -> forkyard.v1.GuestResponse
-	71,  // 241: forkyard.v1.Guest.Move:output_type -> forkyard.v1.GuestResponse
-	100, // 242: forkyard.v1.Guest.Dial:output_type -> forkyard.v1.DialResponse
-	190, // [190:243] is the sub-list for method output_type
-	137, // [137:190] is the sub-list for method input_type
-	137, // [137:137] is the sub-list for extension type_name
-	137, // [137:137] is the sub-list for extension extendee
-	0,   // [0:137] is the sub-list for field type_name
+	80,  // 110: forkyard.v1.PastLog.account:type_name -> forkyard.v1.Account
+	85,  // 111: forkyard.v1.Account.lost:type_name -> forkyard.v1.Stalled
+	128, // 112: forkyard.v1.ReportRequest.labels:type_name -> forkyard.v1.ReportRequest.LabelsEntry
+	80,  // 113: forkyard.v1.Report.total:type_name -> forkyard.v1.Account
+	129, // 114: forkyard.v1.Report.groups:type_name -> forkyard.v1.Report.Row
+	129, // 115: forkyard.v1.Report.slowest:type_name -> forkyard.v1.Report.Row
+	79,  // 116: forkyard.v1.PastLogs.logs:type_name -> forkyard.v1.PastLog
+	134, // 117: forkyard.v1.LogEntry.started:type_name -> google.protobuf.Timestamp
+	77,  // 118: forkyard.v1.LogEntry.exit:type_name -> forkyard.v1.Exit
+	28,  // 119: forkyard.v1.AttachRequest.target:type_name -> forkyard.v1.Target
+	28,  // 120: forkyard.v1.InputRequest.target:type_name -> forkyard.v1.Target
+	28,  // 121: forkyard.v1.SignalRequest.target:type_name -> forkyard.v1.Target
+	28,  // 122: forkyard.v1.ResizeRequest.target:type_name -> forkyard.v1.Target
+	74,  // 123: forkyard.v1.ResizeRequest.window:type_name -> forkyard.v1.Window
+	130, // 124: forkyard.v1.CommandInfo.env:type_name -> forkyard.v1.CommandInfo.EnvEntry
+	90,  // 125: forkyard.v1.ListCommandsResponse.commands:type_name -> forkyard.v1.CommandInfo
+	90,  // 126: forkyard.v1.ListCommandsResponse.ended:type_name -> forkyard.v1.CommandInfo
+	92,  // 127: forkyard.v1.ListCommandsResponse.started_from:type_name -> forkyard.v1.SavedCalls
+	18,  // 128: forkyard.v1.ListCommandsResponse.containers:type_name -> forkyard.v1.ContainerStatus
+	28,  // 129: forkyard.v1.ReadFileRequest.target:type_name -> forkyard.v1.Target
+	28,  // 130: forkyard.v1.WriteFileRequest.target:type_name -> forkyard.v1.Target
+	131, // 131: forkyard.v1.WriteFileRequest.metadata:type_name -> forkyard.v1.WriteFileRequest.MetadataEntry
+	28,  // 132: forkyard.v1.WriteArchiveRequest.target:type_name -> forkyard.v1.Target
+	5,   // 133: forkyard.v1.WriteArchiveRequest.links:type_name -> forkyard.v1.WriteArchiveRequest.Links
+	28,  // 134: forkyard.v1.PathRequest.target:type_name -> forkyard.v1.Target
+	28,  // 135: forkyard.v1.MoveRequest.target:type_name -> forkyard.v1.Target
+	134, // 136: forkyard.v1.FileInfo.modified:type_name -> google.protobuf.Timestamp
+	132, // 137: forkyard.v1.FileInfo.metadata:type_name -> forkyard.v1.FileInfo.MetadataEntry
+	99,  // 138: forkyard.v1.StatResponse.info:type_name -> forkyard.v1.FileInfo
+	99,  // 139: forkyard.v1.ListDirResponse.entries:type_name -> forkyard.v1.FileInfo
+	28,  // 140: forkyard.v1.DialRequest.target:type_name -> forkyard.v1.Target
+	22,  // 141: forkyard.v1.Spec.ServicesEntry.value:type_name -> forkyard.v1.Service
+	22,  // 142: forkyard.v1.BatchRequest.ServicesEntry.value:type_name -> forkyard.v1.Service
+	80,  // 143: forkyard.v1.Report.Row.account:type_name -> forkyard.v1.Account
+	30,  // 144: forkyard.v1.Yard.Fork:input_type -> forkyard.v1.ForkRequest
+	39,  // 145: forkyard.v1.Yard.AbandonFork:input_type -> forkyard.v1.AbandonForkRequest
+	6,   // 146: forkyard.v1.Yard.WatchSilence:input_type -> forkyard.v1.Empty
+	29,  // 147: forkyard.v1.Yard.GetSandbox:input_type -> forkyard.v1.GetRequest
+	41,  // 148: forkyard.v1.Yard.ListSandboxes:input_type -> forkyard.v1.ListRequest
+	44,  // 149: forkyard.v1.Yard.Update:input_type -> forkyard.v1.UpdateRequest
+	45,  // 150: forkyard.v1.Yard.Pause:input_type -> forkyard.v1.BatchRequest
+	45,  // 151: forkyard.v1.Yard.Hold:input_type -> forkyard.v1.BatchRequest
+	45,  // 152: forkyard.v1.Yard.Resume:input_type -> forkyard.v1.BatchRequest
+	45,  // 153: forkyard.v1.Yard.Destroy:input_type -> forkyard.v1.BatchRequest
+	45,  // 154: forkyard.v1.Yard.Park:input_type -> forkyard.v1.BatchRequest
+	48,  // 155: forkyard.v1.Yard.TakeSnapshot:input_type -> forkyard.v1.TakeSnapshotRequest
+	49,  // 156: forkyard.v1.Yard.Rollback:input_type -> forkyard.v1.RollbackRequest
+	29,  // 157: forkyard.v1.Yard.GetSnapshot:input_type -> forkyard.v1.GetRequest
+	41,  // 158: forkyard.v1.Yard.ListSnapshots:input_type -> forkyard.v1.ListRequest
+	29,  // 159: forkyard.v1.Yard.DeleteSnapshot:input_type -> forkyard.v1.GetRequest
+	34,  // 160: forkyard.v1.Yard.DeleteSnapshots:input_type -> forkyard.v1.DeleteSnapshotsRequest
+	50,  // 161: forkyard.v1.Yard.Diff:input_type -> forkyard.v1.DiffRequest
+	29,  // 162: forkyard.v1.Yard.GetLog:input_type -> forkyard.v1.GetRequest
+	41,  // 163: forkyard.v1.Yard.ListLogs:input_type -> forkyard.v1.ListRequest
+	81,  // 164: forkyard.v1.Yard.GetReport:input_type -> forkyard.v1.ReportRequest
+	36,  // 165: forkyard.v1.Yard.RenewRun:input_type -> forkyard.v1.RenewRunRequest
+	29,  // 166: forkyard.v1.Yard.ForgetRun:input_type -> forkyard.v1.GetRequest
+	53,  // 167: forkyard.v1.Yard.ImportImage:input_type -> forkyard.v1.ImportImageRequest
+	54,  // 168: forkyard.v1.Yard.PullImage:input_type -> forkyard.v1.PullImageRequest
+	55,  // 169: forkyard.v1.Yard.BuildImage:input_type -> forkyard.v1.BuildImageRequest
+	56,  // 170: forkyard.v1.Yard.NameImage:input_type -> forkyard.v1.NameImageRequest
+	29,  // 171: forkyard.v1.Yard.GetImage:input_type -> forkyard.v1.GetRequest
+	57,  // 172: forkyard.v1.Yard.ListImages:input_type -> forkyard.v1.ListImagesRequest
+	29,  // 173: forkyard.v1.Yard.DeleteImage:input_type -> forkyard.v1.GetRequest
+	59,  // 174: forkyard.v1.Yard.Status:input_type -> forkyard.v1.StatusRequest
+	65,  // 175: forkyard.v1.Yard.Evict:input_type -> forkyard.v1.EvictRequest
+	66,  // 176: forkyard.v1.Yard.Drain:input_type -> forkyard.v1.DrainRequest
+	29,  // 177: forkyard.v1.Yard.ForgetHost:input_type -> forkyard.v1.GetRequest
+	67,  // 178: forkyard.v1.Yard.Collect:input_type -> forkyard.v1.CollectRequest
+	69,  // 179: forkyard.v1.Yard.Fsck:input_type -> forkyard.v1.FsckRequest
+	38,  // 180: forkyard.v1.Yard.DeclareRestore:input_type -> forkyard.v1.DeclareRestoreRequest
+	61,  // 181: forkyard.v1.Yard.RaiseLevel:input_type -> forkyard.v1.RaiseLevelRequest
+	72,  // 182: forkyard.v1.Guest.Exec:input_type -> forkyard.v1.ExecRequest
+	86,  // 183: forkyard.v1.Guest.Attach:input_type -> forkyard.v1.AttachRequest
+	87,  // 184: forkyard.v1.Guest.Input:input_type -> forkyard.v1.InputRequest
+	88,  // 185: forkyard.v1.Guest.Signal:input_type -> forkyard.v1.SignalRequest
+	89,  // 186: forkyard.v1.Guest.Resize:input_type -> forkyard.v1.ResizeRequest
+	28,  // 187: forkyard.v1.Guest.ListCommands:input_type -> forkyard.v1.Target
+	93,  // 188: forkyard.v1.Guest.ReadFile:input_type -> forkyard.v1.ReadFileRequest
+	95,  // 189: forkyard.v1.Guest.WriteFile:input_type -> forkyard.v1.WriteFileRequest
+	96,  // 190: forkyard.v1.Guest.WriteArchive:input_type -> forkyard.v1.WriteArchiveRequest
+	97,  // 191: forkyard.v1.Guest.ReadArchive:input_type -> forkyard.v1.PathRequest
+	97,  // 192: forkyard.v1.Guest.Stat:input_type -> forkyard.v1.PathRequest
+	97,  // 193: forkyard.v1.Guest.ListDir:input_type -> forkyard.v1.PathRequest
+	97,  // 194: forkyard.v1.Guest.MakeDir:input_type -> forkyard.v1.PathRequest
+	97,  // 195: forkyard.v1.Guest.Remove:input_type -> forkyard.v1.PathRequest
+	98,  // 196: forkyard.v1.Guest.Move:input_type -> forkyard.v1.MoveRequest
+	102, // 197: forkyard.v1.Guest.Dial:input_type -> forkyard.v1.DialRequest
+	40,  // 198: forkyard.v1.Yard.Fork:output_type -> forkyard.v1.ForkResponse
+	6,   // 199: forkyard.v1.Yard.AbandonFork:output_type -> forkyard.v1.Empty
+	32,  // 200: forkyard.v1.Yard.WatchSilence:output_type -> forkyard.v1.Silence
+	24,  // 201: forkyard.v1.Yard.GetSandbox:output_type -> forkyard.v1.Sandbox
+	42,  // 202: forkyard.v1.Yard.ListSandboxes:output_type -> forkyard.v1.ListSandboxesResponse
+	24,  // 203: forkyard.v1.Yard.Update:output_type -> forkyard.v1.Sandbox
+	46,  // 204: forkyard.v1.Yard.Pause:output_type -> forkyard.v1.Progress
+	46,  // 205: forkyard.v1.Yard.Hold:output_type -> forkyard.v1.Progress
+	46,  // 206: forkyard.v1.Yard.Resume:output_type -> forkyard.v1.Progress
+	46,  // 207: forkyard.v1.Yard.Destroy:output_type -> forkyard.v1.Progress
+	46,  // 208: forkyard.v1.Yard.Park:output_type -> forkyard.v1.Progress
+	26,  // 209: forkyard.v1.Yard.TakeSnapshot:output_type -> forkyard.v1.Snapshot
+	24,  // 210: forkyard.v1.Yard.Rollback:output_type -> forkyard.v1.Sandbox
+	26,  // 211: forkyard.v1.Yard.GetSnapshot:output_type -> forkyard.v1.Snapshot
+	43,  // 212: forkyard.v1.Yard.ListSnapshots:output_type -> forkyard.v1.ListSnapshotsResponse
+	6,   // 213: forkyard.v1.Yard.DeleteSnapshot:output_type -> forkyard.v1.Empty
+	35,  // 214: forkyard.v1.Yard.DeleteSnapshots:output_type -> forkyard.v1.DeleteSnapshotsResponse
+	51,  // 215: forkyard.v1.Yard.Diff:output_type -> forkyard.v1.DiffResponse
+	78,  // 216: forkyard.v1.Yard.GetLog:output_type -> forkyard.v1.CommandLog
+	83,  // 217: forkyard.v1.Yard.ListLogs:output_type -> forkyard.v1.PastLogs
+	82,  // 218: forkyard.v1.Yard.GetReport:output_type -> forkyard.v1.Report
+	37,  // 219: forkyard.v1.Yard.RenewRun:output_type -> forkyard.v1.Renewal
+	6,   // 220: forkyard.v1.Yard.ForgetRun:output_type -> forkyard.v1.Empty
+	27,  // 221: forkyard.v1.Yard.ImportImage:output_type -> forkyard.v1.Image
+	27,  // 222: forkyard.v1.Yard.PullImage:output_type -> forkyard.v1.Image
+	27,  // 223: forkyard.v1.Yard.BuildImage:output_type -> forkyard.v1.Image
+	27,  // 224: forkyard.v1.Yard.NameImage:output_type -> forkyard.v1.Image
+	27,  // 225: forkyard.v1.Yard.GetImage:output_type -> forkyard.v1.Image
+	58,  // 226: forkyard.v1.Yard.ListImages:output_type -> forkyard.v1.ListImagesResponse
+	6,   // 227: forkyard.v1.Yard.DeleteImage:output_type -> forkyard.v1.Empty
+	60,  // 228: forkyard.v1.Yard.Status:output_type -> forkyard.v1.StatusResponse
+	6,   // 229: forkyard.v1.Yard.Evict:output_type -> forkyard.v1.Empty
+	46,  // 230: forkyard.v1.Yard.Drain:output_type -> forkyard.v1.Progress
+	6,   // 231: forkyard.v1.Yard.ForgetHost:output_type -> forkyard.v1.Empty
+	68,  // 232: forkyard.v1.Yard.Collect:output_type -> forkyard.v1.CollectResponse
+	70,  // 233: forkyard.v1.Yard.Fsck:output_type -> forkyard.v1.FsckResponse
+	6,   // 234: forkyard.v1.Yard.DeclareRestore:output_type -> forkyard.v1.Empty
+	62,  // 235: forkyard.v1.Yard.RaiseLevel:output_type -> forkyard.v1.RaiseLevelResponse
+	75,  // 236: forkyard.v1.Guest.Exec:output_type -> forkyard.v1.ExecEvent
+	75,  // 237: forkyard.v1.Guest.Attach:output_type -> forkyard.v1.ExecEvent
+	71,  // 238: forkyard.v1.Guest.Input:output_type -> forkyard.v1.GuestResponse
+	71,  // 239: forkyard.v1.Guest.Signal:output_type -> forkyard.v1.GuestResponse
+	71,  // 240: forkyard.v1.Guest.Resize:output_type -> forkyard.v1.GuestResponse
+	91,  // 241: forkyard.v1.Guest.ListCommands:output_type -> forkyard.v1.ListCommandsResponse
+	94,  // 242: forkyard.v1.Guest.ReadFile:output_type -> forkyard.v1.ReadFileResponse
+	71,  // 243: forkyard.v1.Guest.WriteFile:output_type -> forkyard.v1.GuestResponse
+	71,  // 244: forkyard.v1.Guest.WriteArchive:output_type -> forkyard.v1.GuestResponse
+	94,  // 245: forkyard.v1.Guest.ReadArchive:output_type -> forkyard.v1.ReadFileResponse
+	100, // 246: forkyard.v1.Guest.Stat:output_type -> forkyard.v1.StatResponse
+	101, // 247: forkyard.v1.Guest.ListDir:output_type -> forkyard.v1.ListDirResponse
+	71,  // 248: forkyard.v1.Guest.MakeDir:output_type -> forkyard.v1.GuestResponse
+	71,  // 249: forkyard.v1.Guest.Remove:output_type -> forkyard.v1.GuestResponse
+	71,  // 250: forkyard.v1.Guest.Move:output_type -> forkyard.v1.GuestResponse
+	103, // 251: forkyard.v1.Guest.Dial:output_type -> forkyard.v1.DialResponse
+	198, // [198:252] is the sub-list for method output_type
+	144, // [144:198] is the sub-list for method input_type
+	144, // [144:144] is the sub-list for extension type_name
+	144, // [144:144] is the sub-list for extension extendee
+	0,   // [0:144] is the sub-list for field type_name
 }
 
 func init() { file_api_yard_proto_init() }
@@ -10328,15 +10691,15 @@ func file_api_yard_proto_init() {
 		(*ExecEvent_Exit)(nil),
 	}
 	file_api_yard_proto_msgTypes[71].OneofWrappers = []any{}
-	file_api_yard_proto_msgTypes[76].OneofWrappers = []any{}
-	file_api_yard_proto_msgTypes[78].OneofWrappers = []any{}
+	file_api_yard_proto_msgTypes[79].OneofWrappers = []any{}
+	file_api_yard_proto_msgTypes[81].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_yard_proto_rawDesc), len(file_api_yard_proto_rawDesc)),
 			NumEnums:      6,
-			NumMessages:   122,
+			NumMessages:   127,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

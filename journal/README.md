@@ -135,6 +135,7 @@ An *independent* check or review is one by a model that had not written what it 
 **Adoption**
 - [Docker's Engine API](docker-api.md)
 - [Docker's published ports, builds and further options](docker-ports.md)
+- [A run's report, and a sandbox as an image](report-and-export.md)
 - [Grafts](grafts.md)
 - [The image and the chart](kubernetes.md)
 - [Services that outlive a pause](services.md)

@@ -86,6 +86,8 @@ const (
 	YardGetLogProcedure = "/forkyard.v1.Yard/GetLog"
 	// YardListLogsProcedure is the fully-qualified name of the Yard's ListLogs RPC.
 	YardListLogsProcedure = "/forkyard.v1.Yard/ListLogs"
+	// YardGetReportProcedure is the fully-qualified name of the Yard's GetReport RPC.
+	YardGetReportProcedure = "/forkyard.v1.Yard/GetReport"
 	// YardRenewRunProcedure is the fully-qualified name of the Yard's RenewRun RPC.
 	YardRenewRunProcedure = "/forkyard.v1.Yard/RenewRun"
 	// YardForgetRunProcedure is the fully-qualified name of the Yard's ForgetRun RPC.
@@ -196,6 +198,8 @@ type YardClient interface {
 	GetLog(context.Context, *api.GetRequest) (*api.CommandLog, error)
 	// ListLogs returns the logs that hosts keep of destroyed sandboxes with all the labels, latest first. It has no pages.
 	ListLogs(context.Context, *api.ListRequest) (*api.PastLogs, error)
+	// GetReport adds up what the sandboxes with all the labels have used and lost, destroyed ones included, as far as live hosts know.
+	GetReport(context.Context, *api.ReportRequest) (*api.Report, error)
 	// RenewRun begins or renews the lease of a run: of all sandboxes and snapshots whose label "run" has its name.
 	// It never brings the removal that another caller has asked for forward.
 	RenewRun(context.Context, *api.RenewRunRequest) (*api.Renewal, error)
@@ -363,6 +367,12 @@ func NewYardClient(httpClient connect.HTTPClient, baseURL string, opts ...connec
 			connect.WithSchema(yardMethods.ByName("ListLogs")),
 			connect.WithClientOptions(opts...),
 		),
+		getReport: connect.NewClient[api.ReportRequest, api.Report](
+			httpClient,
+			baseURL+YardGetReportProcedure,
+			connect.WithSchema(yardMethods.ByName("GetReport")),
+			connect.WithClientOptions(opts...),
+		),
 		renewRun: connect.NewClient[api.RenewRunRequest, api.Renewal](
 			httpClient,
 			baseURL+YardRenewRunProcedure,
@@ -490,6 +500,7 @@ type yardClient struct {
 	diff            *connect.Client[api.DiffRequest, api.DiffResponse]
 	getLog          *connect.Client[api.GetRequest, api.CommandLog]
 	listLogs        *connect.Client[api.ListRequest, api.PastLogs]
+	getReport       *connect.Client[api.ReportRequest, api.Report]
 	renewRun        *connect.Client[api.RenewRunRequest, api.Renewal]
 	forgetRun       *connect.Client[api.GetRequest, api.Empty]
 	importImage     *connect.Client[api.ImportImageRequest, api.Image]
@@ -655,6 +666,15 @@ func (c *yardClient) GetLog(ctx context.Context, req *api.GetRequest) (*api.Comm
 // ListLogs calls forkyard.v1.Yard.ListLogs.
 func (c *yardClient) ListLogs(ctx context.Context, req *api.ListRequest) (*api.PastLogs, error) {
 	response, err := c.listLogs.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// GetReport calls forkyard.v1.Yard.GetReport.
+func (c *yardClient) GetReport(ctx context.Context, req *api.ReportRequest) (*api.Report, error) {
+	response, err := c.getReport.CallUnary(ctx, connect.NewRequest(req))
 	if response != nil {
 		return response.Msg, err
 	}
@@ -844,6 +864,8 @@ type YardHandler interface {
 	GetLog(context.Context, *api.GetRequest) (*api.CommandLog, error)
 	// ListLogs returns the logs that hosts keep of destroyed sandboxes with all the labels, latest first. It has no pages.
 	ListLogs(context.Context, *api.ListRequest) (*api.PastLogs, error)
+	// GetReport adds up what the sandboxes with all the labels have used and lost, destroyed ones included, as far as live hosts know.
+	GetReport(context.Context, *api.ReportRequest) (*api.Report, error)
 	// RenewRun begins or renews the lease of a run: of all sandboxes and snapshots whose label "run" has its name.
 	// It never brings the removal that another caller has asked for forward.
 	RenewRun(context.Context, *api.RenewRunRequest) (*api.Renewal, error)
@@ -1007,6 +1029,12 @@ func NewYardHandler(svc YardHandler, opts ...connect.HandlerOption) (string, htt
 		connect.WithSchema(yardMethods.ByName("ListLogs")),
 		connect.WithHandlerOptions(opts...),
 	)
+	yardGetReportHandler := connect.NewUnaryHandlerSimple(
+		YardGetReportProcedure,
+		svc.GetReport,
+		connect.WithSchema(yardMethods.ByName("GetReport")),
+		connect.WithHandlerOptions(opts...),
+	)
 	yardRenewRunHandler := connect.NewUnaryHandlerSimple(
 		YardRenewRunProcedure,
 		svc.RenewRun,
@@ -1151,6 +1179,8 @@ func NewYardHandler(svc YardHandler, opts ...connect.HandlerOption) (string, htt
 			yardGetLogHandler.ServeHTTP(w, r)
 		case YardListLogsProcedure:
 			yardListLogsHandler.ServeHTTP(w, r)
+		case YardGetReportProcedure:
+			yardGetReportHandler.ServeHTTP(w, r)
 		case YardRenewRunProcedure:
 			yardRenewRunHandler.ServeHTTP(w, r)
 		case YardForgetRunProcedure:
@@ -1272,6 +1302,10 @@ func (UnimplementedYardHandler) GetLog(context.Context, *api.GetRequest) (*api.C
 
 func (UnimplementedYardHandler) ListLogs(context.Context, *api.ListRequest) (*api.PastLogs, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("forkyard.v1.Yard.ListLogs is not implemented"))
+}
+
+func (UnimplementedYardHandler) GetReport(context.Context, *api.ReportRequest) (*api.Report, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("forkyard.v1.Yard.GetReport is not implemented"))
 }
 
 func (UnimplementedYardHandler) RenewRun(context.Context, *api.RenewRunRequest) (*api.Renewal, error) {

@@ -28,10 +28,10 @@ const patience, etcdPatience = 90 * time.Second, 10 * time.Minute
 // AddCommands gives root every client command, in groups.
 func AddCommands(root *cobra.Command) {
 	AddGroup(root, "Sandboxes",
-		createCommand(), execCommand(), shellCommand(), attachCommand(), logsCommand(), cpCommand(), forwardCommand(),
+		createCommand(), execCommand(), shellCommand(), attachCommand(), logsCommand(), reportCommand(), cpCommand(), forwardCommand(),
 		lsCommand(), inspectCommand(), updateCommand(), pauseCommand(), holdCommand(), resumeCommand(), rmCommand(), dockerHostCommand(), dockerProxyCommand())
 	AddGroup(root, "Snapshots and images",
-		snapshotCommand(), forkCommand(), debugCommand(), rollbackCommand(), treeCommand(), diffCommand(), imageCommand())
+		snapshotCommand(), forkCommand(), debugCommand(), rollbackCommand(), treeCommand(), diffCommand(), exportCommand(), imageCommand())
 	AddGroup(root, "Operating a cluster",
 		statusCommand(), gcCommand(), fsckCommand(), drainCommand(), forgetCommand(), raiseLevelCommand(), parkCommand(), evictCommand())
 }

@@ -38,11 +38,14 @@ func statusCommand() *cobra.Command {
 		if status.Etcd != "ok" {
 			summary = "Cluster " + status.Cluster
 		}
-		rows := [][]string{row(summary), row("etcd: " + status.Etcd + "; store: " + status.Store + describeLevel(status)), nil, row("HOST", "STATE", "CORES", "RESIDENT", "PARKED", "MEMORY", "DISK FREE", "VERSION")}
+		rows := [][]string{row(summary), row("etcd: " + status.Etcd + "; store: " + status.Store + describeLevel(status)), nil}
+		rows = append(rows, row("HOST", "STATE", "CORES", "RESIDENT", "PARKED", "MEMORY", "DISK FREE", "CPU", "QUEUE", "VERSION"))
 		for _, host := range status.Hosts {
 			load := host.Load
 			memory := size(load.GetMemoryUsed()) + " of " + size(load.GetMemoryLimit())
-			rows = append(rows, row(host.Name, host.State, host.Cores, load.GetResident(), load.GetParked(), memory, size(load.GetDiskFree()), host.Version))
+			cpu := fmt.Sprintf("%.0f%%", 100*load.GetCoresUsed()/max(float64(host.Cores), 1))
+			rows = append(rows, row(host.Name, host.State, host.Cores, load.GetResident(), load.GetParked(), memory, size(load.GetDiskFree()),
+				cpu, load.GetQueued(), host.Version))
 		}
 		rows = append(rows, versionRows("GATEWAY", status.GatewayVersions)...)
 		rows = append(rows, versionRows("JANITOR", status.JanitorVersions)...)

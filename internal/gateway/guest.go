@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"io"
-	"time"
 
 	"connectrpc.com/connect"
 
@@ -83,9 +82,6 @@ func (g guest) Attach(ctx context.Context, req *api.AttachRequest, out *connect.
 
 type events = connect.ServerStreamForClient[api.ExecEvent]
 
-// leastQueued is the shortest wait before a command's start that is reported as lost time.
-const leastQueued = 10 * time.Millisecond
-
 // follow passes on a command's events from whichever host has its sandbox.
 func (g guest) follow(ctx context.Context, f *follower, out *connect.ServerStream[api.ExecEvent], open func(context.Context, *peer) (*events, error)) error {
 	f.out = keepAlive(out.Send, &api.ExecEvent{})
@@ -100,7 +96,7 @@ func (g guest) follow(ctx context.Context, f *follower, out *connect.ServerStrea
 		starts := f.starts && !f.begun
 		complete := func(exit *api.Exit) {
 			exit.Timing = phase.Report(ctx, exit.Timing)
-			if starts && exit.Stalled != nil && exit.Timing.QueueUs >= leastQueued.Microseconds() {
+			if starts && exit.Stalled != nil && exit.Timing.QueueUs >= api.LeastQueued.Microseconds() {
 				exit.Stalled.QueueUs += exit.Timing.QueueUs
 			}
 			if exit.Stalled != nil { // it also covers the wait to start, and a host that is too old to add up

@@ -14,11 +14,12 @@ import (
 type yardService struct {
 	*Gateway
 	*silences
+	reports
 }
 
 // yard returns the Yard service under the operator's rules.
 func (g *Gateway) yard() apiconnect.YardHandler {
-	whole := yardService{g, &silences{gateway: g}}
+	whole := yardService{g, &silences{gateway: g}, reports{g}}
 	if g.noOpenEgress {
 		return listedEgressOnly{whole}
 	}

@@ -56,6 +56,8 @@ type instance struct {
 	failedReads atomic.Int64
 	// unsaved says why its last periodic save failed, if it did.
 	unsaved atomic.Pointer[string]
+	// stored is what its snapshots have added to the store.
+	stored atomic.Uint64
 
 	cutFollowers cutFollowers
 }

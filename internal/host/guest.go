@@ -104,6 +104,9 @@ func (g guest) Exec(ctx context.Context, req *api.ExecRequest, out *connect.Serv
 			if err != nil {
 				return err
 			}
+			if waited := time.Since(began); in.Sandbox != nil && waited >= api.LeastQueued {
+				in.Sandbox.Commands().Tally.NoteQueued(waited)
+			}
 		}
 		queued := time.Since(began)
 		send, unfollow := g.events(ctx, in, req.Target.GetKey(), out, !req.KeepStdin && req.Pty == nil, false)

@@ -2,6 +2,7 @@ package host
 
 import (
 	"context"
+	"math"
 	"time"
 
 	"github.com/forkyard/forkyard/api"
@@ -15,7 +16,7 @@ func (h *Host) GetLoad(ctx context.Context, _ *api.Empty) (*api.Load, error) {
 	load := h.currentLoad(ctx)
 	needed, err := h.files.Needed(ctx)
 	needed.Merge(h.chunks.Needed())
-	load.Needed = needed
+	load.Needed, load.CoresUsed = needed, h.load.Load().GetCoresUsed()
 	return load, err
 }
 
@@ -25,7 +26,7 @@ func (h *Host) governedLoad() *api.Load {
 	return &api.Load{
 		MemoryLimit: load.MemoryLimit, MemoryUsed: load.MemoryUsed, DiskFree: load.DiskFree,
 		MostSandboxes: uint32(load.MaxSandboxes), Busy: load.Busy, Draining: load.Draining,
-		MostSandboxMemory: h.runtime.MostMemory(),
+		MostSandboxMemory: h.runtime.MostMemory(), Queued: uint32(load.Queued),
 	}
 }
 
@@ -55,8 +56,16 @@ func (h *Host) currentLoad(ctx context.Context) *api.Load {
 
 // report keeps the load fresh.
 func (h *Host) report() {
+	var used uint64
+	var usedAt time.Time
 	for h.life.Err() == nil {
-		h.load.Store(h.currentLoad(h.life))
+		now := time.Now()
+		load := h.currentLoad(h.life)
+		if used > 0 && load.CpuUs > used {
+			load.CoresUsed = math.Round(100*float64(load.CpuUs-used)/float64(max(now.Sub(usedAt).Microseconds(), 1))) / 100
+		}
+		used, usedAt = load.CpuUs, now
+		h.load.Store(load)
 		tick.Sleep(h.life, ledger.RenewInterval/2)
 	}
 }

@@ -235,6 +235,9 @@ func (h *Host) publishLocked(ctx context.Context, b *box, capture *sandbox.Captu
 	})
 	if err == nil {
 		up.NoteClosed()
+		if in := b.live.Load(); in != nil {
+			in.stored.Add(snap.NewBytes)
+		}
 	} else {
 		snap.Labels = given
 	}

@@ -174,7 +174,7 @@ func tarWith(name string) []byte {
 
 // A second try of these can do no harm.
 var harmless = strings.Fields(`
-	GetSandbox ListSandboxes GetSnapshot ListSnapshots Diff GetLog ListLogs GetImage ListImages Status WatchSilence
+	GetSandbox ListSandboxes GetSnapshot ListSnapshots Diff GetLog ListLogs GetReport GetImage ListImages Status WatchSilence
 	Attach ListCommands ReadFile ReadArchive Stat ListDir Dial` + // They read.
 	` Evict Collect Fsck PullImage` + // The cluster may do these unasked. A pull replaces no image.
 	` RaiseLevel AbandonFork`) // What these do cannot be undone, so nothing is newer.

@@ -102,6 +102,12 @@ func TestConsole(t *testing.T) {
 		wide = append(wide, box.ID)
 	}
 	slices.Sort(wide)
+	do(chromedp.Evaluate[chromedp.Void](`document.querySelector("#by").value = "run"`))
+	click("#report button")
+	shows("#report-plots", "step-41")
+	shows("#report-plots", "Core-hours")
+	shows("#slowest", "step-4")
+	picture("report.png")
 	search("run=wide")
 	lists(wide[:50]...)
 	click("#boxes-next")

@@ -75,6 +75,8 @@ func (g *Governor) await(ctx context.Context, w *waiter, patience time.Duration,
 		countRequest(w.Kind, outcomeGranted, policy.NoReason, 0)
 		return nil
 	}
+	g.queued.Add(1)
+	defer g.queued.Add(-1)
 	began := time.Now()
 	timer := time.NewTimer(api.WaitBefore(ctx, patience))
 	defer timer.Stop()

@@ -76,6 +76,8 @@ type Governor struct {
 	storeUsed atomic.Uint64
 	// starting counts the sandboxes of all reservations.
 	starting atomic.Int64
+	// queued counts the requests that wait for their turn.
+	queued atomic.Int32
 	// sharedInUse is for policy.Memory.
 	sharedInUse atomic.Uint64
 	// Each of these is set while that work is under way.
@@ -209,6 +211,8 @@ type Load struct {
 	Busy float64
 	// Starting is how many sandboxes have been promised room, in groups that have yet to start.
 	Starting int
+	// Queued is how many requests wait for their turn.
+	Queued   int
 	Draining bool
 }
 
@@ -223,6 +227,7 @@ func (g *Governor) Load() Load {
 		MaxSandboxes: g.limits.MaxSandboxes,
 		Busy:         g.busyness.Level(),
 		Starting:     int(g.starting.Load()),
+		Queued:       int(g.queued.Load()),
 		Draining:     isClosed(g.draining),
 	}
 }

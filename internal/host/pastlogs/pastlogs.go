@@ -221,10 +221,13 @@ func (s *Shelf) find(ctx context.Context, req *api.PastLogsRequest) (found []*ap
 			if req.Sandbox != "" && at.sandbox != sandbox || at.labels&labels != labels {
 				continue
 			}
-			if len(found) >= int(req.Limit) || ctx.Err() != nil {
+			if len(found) >= int(req.Limit) && !req.Accounts || ctx.Err() != nil {
 				return found, ctx.Err()
 			}
 			if log, _, ok := read(io.NewSectionReader(f, at.offset, f.size-at.offset)); ok && matches(log, req) {
+				if req.Accounts {
+					log = Abridge(log, req.By)
+				}
 				found = append(found, log)
 			}
 		}
@@ -233,10 +236,24 @@ func (s *Shelf) find(ctx context.Context, req *api.PastLogsRequest) (found []*ap
 }
 
 func matches(log *api.PastLog, req *api.PastLogsRequest) bool {
-	for name, value := range req.Labels {
-		if got, has := log.Labels[name]; !has || got != value {
+	return HasLabels(log.Labels, req.Labels) && (log.Sandbox == req.Sandbox || req.Sandbox == "" && (log.Last || req.Accounts))
+}
+
+// HasLabels reports whether labels has all that are wanted.
+func HasLabels(labels, wanted map[string]string) bool {
+	for name, value := range wanted {
+		if got, has := labels[name]; !has || got != value {
 			return false
 		}
 	}
-	return log.Sandbox == req.Sandbox || req.Sandbox == "" && log.Last
+	return true
+}
+
+// Abridge returns what a report needs of a log.
+func Abridge(log *api.PastLog, by string) *api.PastLog {
+	short := &api.PastLog{Sandbox: log.Sandbox, Generation: log.Generation, Epoch: log.Epoch, Account: log.Account}
+	if value, has := log.Labels[by]; has {
+		short.Labels = map[string]string{by: value}
+	}
+	return short
 }

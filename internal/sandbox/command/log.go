@@ -130,6 +130,7 @@ func (t *Table) logFailedStart(entry *api.LogEntry, err error) {
 
 // logEndLocked records a command that has ended. The log is saved as it is, so it has only the fields of the sandbox's level.
 func (t *Table) logEndLocked(c *command) {
+	t.Tally.noteEnd(c.Exit)
 	entry := c.logEntry()
 	if t.Level < level.Four {
 		entry.Exit = proto.CloneOf(entry.Exit)

@@ -35,6 +35,7 @@ type Table struct {
 	Config
 	Numbers    Numbers
 	Containers Containers
+	Tally      Tally
 	host       *Host
 	late       lateWork
 	// resent is the last time that a request to a service was sent again.

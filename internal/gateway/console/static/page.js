@@ -2,6 +2,7 @@
 import { get, read, storeKey, storedKey } from "./api.js";
 import { refreshDetail, showDetail } from "./detail.js";
 import { plots } from "./plots.js";
+import { showReport } from "./report.js";
 import { openFork, openRollout } from "./terminal.js";
 import { $, button, bytes, count, dismiss, fill, make, moment, pairs, report, state, update } from "./view.js";
 
@@ -65,10 +66,11 @@ function showHosts(hosts = []) {
   const worry = (host) => used(host) + (host.state === "live" ? 0 : 1);
   const shown = hosts.length > shownHosts ? hosts.toSorted((a, b) => worry(b) - worry(a)).slice(0, shownHosts) : hosts;
   $("hosts-note").textContent = shown === hosts ? "" : `the ${shownHosts} with least headroom`;
-  fill("hosts", ["name", "state", "resident", "parked", "memory", "disk free"], shown.map((host) => {
+  fill("hosts", ["name", "state", "resident", "parked", "memory", "disk free", "CPU", "queue"], shown.map((host) => {
     const load = host.load ?? {};
     const memory = [make("meter", { value: used(host), high: 0.75, optimum: 0 }), `${bytes(load.memoryUsed)} of ${bytes(load.memoryLimit)}`];
-    return [host.name, state(host.state), count(load.resident), count(load.parked), memory, bytes(load.diskFree)];
+    const cpu = `${Math.round((100 * (load.coresUsed ?? 0)) / (host.cores || 1))}%`;
+    return [host.name, state(host.state), count(load.resident), count(load.parked), memory, bytes(load.diskFree), cpu, count(load.queued)];
   }));
 }
 
@@ -144,6 +146,10 @@ $("login").onsubmit = (event) => {
 $("search").onsubmit = (event) => {
   event.preventDefault();
   search($("query").value).catch(report);
+};
+$("report").onsubmit = (event) => {
+  event.preventDefault();
+  showReport(filter.labels, $("by").value.trim()).catch(report);
 };
 // Unlike decodeURIComponent, this takes a stray percent sign as it is.
 $("query").value = new URLSearchParams(`q=${location.hash.slice(1).replace(/[&+]/g, encodeURIComponent)}`).get("q");

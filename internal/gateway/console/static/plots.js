@@ -26,12 +26,12 @@ function quantile(buckets, q) {
 }
 
 // ceiling returns the least of 1, 2, 5, 10, 20 and so on, in any decade, that is at least value.
-function ceiling(value) {
+export function ceiling(value) {
   const decade = 10 ** Math.floor(Math.log10(value));
   return decade * [1, 2, 5, 10].find((step) => step * decade >= value);
 }
 
-function svg(name, attributes, ...children) {
+export function svg(name, attributes, ...children) {
   const element = document.createElementNS("http://www.w3.org/2000/svg", name);
   for (const [key, value] of Object.entries(attributes)) element.setAttribute(key, value);
   element.append(...children);
