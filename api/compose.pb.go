@@ -265,7 +265,10 @@ type UpRequest struct {
 	// Start only the containers that a health check or a `service_completed_successfully` shows to be ready, and those that they depend on.
 	// Off, as a task needs all its containers. Turn it on before a snapshot: a fork cuts connections with the outside, so a container that was
 	// caught in a download would fail in every fork. It gains no speed. See journal/compose.md.
-	OnlyChecked   bool `protobuf:"varint,2,opt,name=only_checked,json=onlyChecked,proto3" json:"only_checked,omitempty"`
+	OnlyChecked bool `protobuf:"varint,2,opt,name=only_checked,json=onlyChecked,proto3" json:"only_checked,omitempty"`
+	// End by saving the sandbox, so that its services are running if it is lost and comes back. The clients' own calls set it.
+	// Off, as it costs a snapshot, and a provider never resumes a lost trial. Turn it on for all others. See journal/compose.md.
+	Save          bool `protobuf:"varint,3,opt,name=save,proto3" json:"save,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -310,6 +313,13 @@ func (x *UpRequest) GetTarget() *Target {
 func (x *UpRequest) GetOnlyChecked() bool {
 	if x != nil {
 		return x.OnlyChecked
+	}
+	return false
+}
+
+func (x *UpRequest) GetSave() bool {
+	if x != nil {
+		return x.Save
 	}
 	return false
 }
@@ -536,10 +546,11 @@ const file_api_compose_proto_rawDesc = "" +
 	"\vHealthCheck\x12\x12\n" +
 	"\x04test\x18\x01 \x03(\tR\x04test\x123\n" +
 	"\atimeout\x18\x02 \x01(\v2\x19.google.protobuf.DurationR\atimeout\x125\n" +
-	"\bpatience\x18\x03 \x01(\v2\x19.google.protobuf.DurationR\bpatience\"[\n" +
+	"\bpatience\x18\x03 \x01(\v2\x19.google.protobuf.DurationR\bpatience\"o\n" +
 	"\tUpRequest\x12+\n" +
 	"\x06target\x18\x01 \x01(\v2\x13.forkyard.v1.TargetR\x06target\x12!\n" +
-	"\fonly_checked\x18\x02 \x01(\bR\vonlyChecked2\xbe\x01\n" +
+	"\fonly_checked\x18\x02 \x01(\bR\vonlyChecked\x12\x12\n" +
+	"\x04save\x18\x03 \x01(\bR\x04save2\xbe\x01\n" +
 	"\aCompose\x12D\n" +
 	"\x04Read\x12\x1f.forkyard.v1.ReadComposeRequest\x1a\x1b.forkyard.v1.ComposeProject\x129\n" +
 	"\aResolve\x12\x1b.forkyard.v1.ComposeProject\x1a\x11.forkyard.v1.Spec\x122\n" +

@@ -170,7 +170,7 @@ func tarDirectory(directory string, send func([]byte) bool) error {
 // Up starts those of the containers' main commands that have yet to run, and waits for all health checks. CreateCompose has done that,
 // so it is for a sandbox that has come back with its files alone.
 func (s *Sandbox) Up(ctx context.Context) error {
-	req := &api.UpRequest{Target: s.Target()}
+	req := &api.UpRequest{Target: s.Target(), Save: true}
 	err := s.client.retry(ctx, func(func()) error {
 		stream, err := s.client.Compose.Up(ctx, req)
 		if err != nil {

@@ -44,6 +44,8 @@ A main command is an ordinary background command with a tag, so captures, logs a
 - **A command that only idles is not run.** Under Docker it is process 1, which `pkill sleep` cannot kill. Ours could be killed, and would end the container.
 - **The default container outlives its main command,** for the same reason, and because a sandbox of one container always has.
 - **Health checks poll** from 20 ms, at a twentieth of the time so far. With Docker's `interval` a start would wait up to 30 s for nothing.
+- **`create` ends with a save.** Without it the last save was from before `Up`, and a recovered sandbox took commands while its services never started. So a fresh start includes a snapshot, which a comparison with a fork must allow for.
+- **A mapping that merges itself** (`a: &a {<<: *a}`) costs a gateway 9 s of CPU in compose-go before it is refused. That is not fixed.
 - **`Up` spends its key in etcd.** It starts nothing twice, so we first thought that it needed none. The random test of the API found that a late try of it resumed a paused sandbox.
 - **In the providers only what is checked starts before the snapshot,** as for one container ([providers.md](providers.md)). A first version looked for a failed sidecar only among those that were still running, and scored a task whose sidecar had died at once.
 

@@ -11,6 +11,7 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+	"unicode/utf8"
 
 	"github.com/compose-spec/compose-go/v2/dotenv"
 	"github.com/compose-spec/compose-go/v2/graph"
@@ -66,7 +67,25 @@ func (*Service) Read(ctx context.Context, req *api.ReadComposeRequest) (*api.Com
 	case err != nil && api.KindOf(err) != api.Invalid: // it is the library's
 		return nil, invalid("%s: %.2000v", req.Paths[len(req.Paths)-1], err)
 	}
+	for _, service := range services {
+		if err := checkText(service); err != nil {
+			return nil, ofService(service.Container.GetName(), err)
+		}
+	}
 	return &api.ComposeProject{Services: services}, err
+}
+
+// checkText refuses what no answer can hold, which would look like a fault of the cluster's.
+func checkText(service *api.ComposeService) error {
+	for name, value := range service.Container.GetEnv() {
+		if !utf8.ValidString(value) {
+			return invalid("its variable %q is not UTF-8", name)
+		}
+	}
+	if _, err := proto.Marshal(service); err != nil {
+		return invalid("one of its settings is not UTF-8: %v", err)
+	}
+	return nil
 }
 
 func (r *reading) services(ctx context.Context) ([]*api.ComposeService, error) {

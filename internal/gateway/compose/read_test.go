@@ -135,3 +135,14 @@ func TestTheGatewaysOwnFilesAndVariablesAreNeverRead(t *testing.T) {
 		t.Errorf("got %v and %v", project, err)
 	}
 }
+
+func TestTextThatIsNotUTF8IsInvalid(t *testing.T) {
+	for text, want := range map[string]string{
+		`services: {a: {image: i, env_file: [.env]}}`:      `variable "C"`,
+		`services: {a: {image: i, command: [echo, "$C"]}}`: "UTF-8",
+	} {
+		if _, err := read(t, text, "/task/.env", "C=caf\xe9"); api.KindOf(err) != api.Invalid || !strings.Contains(err.Error(), want) {
+			t.Errorf("%s: %v", text, err)
+		}
+	}
+}

@@ -67,6 +67,21 @@ func (s *Service) Up(ctx context.Context, req *api.UpRequest) error {
 			return ofService(c.Name, err)
 		}
 	}
+	if req.Save && slices.ContainsFunc(containers, func(c *api.Container) bool { return len(c.Main()) > 0 }) {
+		return u.save(ctx)
+	}
+	return nil
+}
+
+// save makes the running services the sandbox's last acknowledged state, which outlasts the snapshot.
+func (u *starting) save(ctx context.Context) error {
+	snap, err := u.box.Snapshot(ctx, client.Options{TTL: time.Hour})
+	if api.KindOf(err) == api.Uncapturable { // it can still be used, and a failed command's hint tells of services that are not running
+		return nil
+	} else if err != nil {
+		return err
+	}
+	_ = snap.Delete(ctx) // or else it expires
 	return nil
 }
 

@@ -267,3 +267,18 @@ func (cs *Containers) hintLocked() string {
 	}
 	return strings.Join(failed, " ")
 }
+
+// waitingHintLocked explains a command's failure by a container whose main command has not been started, or returns "".
+func (cs *Containers) waitingHintLocked(ended *command) string {
+	t := cs.table
+	if ended.Exit.Code == 0 || ended.isMainOfContainer() {
+		return ""
+	}
+	for _, container := range t.Spec.GetContainers() {
+		isMain := func(c *command) bool { return c.isMainOfContainer() && c.Info.Container == container.Name }
+		if len(container.Main()) > 0 && cs.endedLocked(container.Name) == nil && !slices.ContainsFunc(t.list, isMain) {
+			return fmt.Sprintf("The container %s has not been started.", container.Name)
+		}
+	}
+	return ""
+}

@@ -242,7 +242,7 @@ func (t *Table) hintForLocked(c *command) string {
 			return "One of its programs tried to use " + what + ", which a sandbox denies."
 		}
 	}
-	return cmp.Or(t.Containers.hintLocked(), t.hintFor(c.CommandState))
+	return cmp.Or(t.Containers.hintLocked(), t.hintFor(c.CommandState), t.Containers.waitingHintLocked(c))
 }
 
 // hintFor explains a failure that looks like that of a download, if the sandbox's network may be why.

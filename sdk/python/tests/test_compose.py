@@ -50,6 +50,13 @@ async def until_exited(box, name):
     return status
 
 
+@pytest.mark.parametrize("replay", [False, True])
+async def test_a_new_sandbox_is_recovered_with_its_services_running(task, replay):
+    await out(task, "echo open >/pub/page", "vault")
+    heir = await task.recover(replay=replay)
+    assert await out(heir, "curl -s -o /dev/null -w %{http_code} vault:8000/page") == ("200" if replay else "404")
+
+
 async def test_containers_are_apart_in_a_sandbox_and_in_all_that_come_of_it(task, labels):
     async def check(box):
         assert await out(box, "hostname; curl -s vault:8000/page; cat /seen/page") == "main\nopen\nopen"

@@ -115,8 +115,9 @@ def laid_over(resolved_spec: Message, asked: Message) -> Message:
     return resolved_spec | asked | {"limits": resolved_spec["limits"] | asked.get("limits", {})}
 
 
-async def up(box: AsyncSandbox, *, only_checked: bool = False) -> None:
-    request, attempts = {"target": box._target(), "onlyChecked": only_checked}, box._transport.attempts()
+async def up(box: AsyncSandbox, *, only_checked: bool = False, save: bool = False) -> None:
+    request = {"target": box._target(), "onlyChecked": only_checked, "save": save}
+    attempts = box._transport.attempts()
     while True:
         try:
             async for _ in box._transport.stream("Compose/Up", request):

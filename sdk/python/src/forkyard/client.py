@@ -216,7 +216,7 @@ class AsyncClient(Uncopied):
                 (box,) = await self._fork(
                     {"count": 1}, _compose.laid_over(resolved, spec), labels, ttl, host, queue, scoped
                 )
-            await _compose.up(box)
+            await _compose.up(box, save=True)
         except BaseException as error:
             may_ask_again = key is not None and isinstance(error, Unavailable | asyncio.CancelledError)
             if box and not may_ask_again:
