@@ -27,6 +27,8 @@ On four cores of a busy machine, alternately. The build without the rule already
 | With it | 0; 0; 0 | 17; 24; 22 |
 | With it, and the client running four commands at a time | 0; 0 | 17; 19 |
 
+One run of 47c61f08, on four cores of a busy machine, took 20 s and interrupted none. Its control was not run.
+
 32 cores were tried only in a simulation of the policy. That found a wrong guess: the second of patience was counted from the last start, and let one too many in just as a wave ended.
 
 ## What is left

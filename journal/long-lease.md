@@ -44,3 +44,4 @@ At its waking the sandboxes would run before any process could freeze them, and 
 
 ## Checks
 `test/model/leases.pml` holds in 5,994,125 states, and fails with each of ten planted bugs. The simulation has worlds with both leases, and one more plant.
+`TestTheDefaultLease` holds the rig to its promises with this lease, through 25 s outages and two failovers. It runs in CI, though [a check](runs/check-of-2c40d0ad.md) took it for one of `make faults-slow`.

@@ -25,4 +25,4 @@ A host's view has no beats, so it reads their keys only while some listed host i
 **Cost.** A janitor that has just started calls no host for up to 1.5 s. A host that has just started may lack some peers for 3 s, where it had all after 1 s.
 
 **Tests.** `TestADrillsJanitorDestroysNoRealSandbox` and `TestNoRoleOfADrillCallsAHostOfItsBackup` failed without the fix. `TestANewerBackupsHostsAreNotTakenToRenewHere` has the repeated restore.
-The second grew weaker when silent hosts came to be suspected after 6 s, whatever their lease, since nobody calls a suspect. It now runs a janitor only while a host has its store confirmed, and counts only if the backup's hosts are still live at its end.
+The second grew weaker when silent hosts came to be suspected after 6 s, whatever their lease, since nobody calls a suspect. It now runs a janitor only while a host has its store confirmed, and counts only if the backup's hosts are still live at its end. It fails if either the gateway's check or the host's is taken out.

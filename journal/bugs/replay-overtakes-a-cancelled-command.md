@@ -18,6 +18,7 @@ The manual says so of background jobs, but this caller never asked for one.
 The output must come within four times what it first took, and the recovery's `queue`. Otherwise a line that is one digit shorter would hang the replay.
 We also found that the 4,097th ending pushed the oldest out with no notice, so that a replay would not wait for it. The calls that depend on it are now forgotten with it.
 
-**What is left.** Reads and think time are not replayed. So a caller that sleeps, or polls a file, until a background job has got somewhere can still overtake that job. The manual says so.
+**What is left.** Reads and think time are not replayed. So a caller that sleeps, or polls a file, until a background job has got somewhere can still overtake that job. An independent check showed that with a polled file.
+`Diverged` after any read beside a job would refuse most rollouts that have a server, and would still miss jobs that a shell has started with `&`. The cure is to remember reads, and to repeat each until it gives the same answer.
 
 **Tests.** `test_no_call_overtakes_a_command_whose_caller_gave_up` and the three after it, and two cases of `TestRecover`. They replace two tests which required that a cancelled command be replayed.
