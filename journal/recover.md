@@ -50,6 +50,8 @@ No answer was wrong, and no rollout was spoilt. Its commands are deterministic.
 
 The dead host's rollouts had caught up after 9.8 s at the median. Their replays took the others' cores, which misses the bar of 1.5 times a calm run's p99.
 So replays now get a quarter of a host's cores while anything else runs there (`policy/replays.go`). That has not been measured under this load.
+The commit "scripts: what a dead host costs the other rollouts, and what write-back costs forkyard up" has a rig for it, which has run only at a tenth of the load.
+On one machine all hosts share the cores, so three hosts' quarters are three quarters of them. That rig can also give each host cores of its own.
 
 ## How often trajectories replay alike
 We ran seven of SWE-agent's published trajectories with its own tools, on marshmallow and pydicom, and then `recover(replay=True)`. We left out `submit`, and `pip install`, which needs a network.
