@@ -99,3 +99,7 @@ The last run's hung setups and refused resumes had the same messages, and probab
 
 `deploy/ceph.sh` now gives the index two shards for each OSD, and lifts the limit on messages. Hosts now compare endpoints only when they use them, and list less. The run on 200 hosts had all of these, and its ramp kept to the clock,
 but it also had half the load and quieter machines. So it does not show which change mattered, nor that 400 hosts now get through.
+
+## 400 hosts again
+**The question.** With the cures that [eight](eight-hosts.md) and [forty](forty-hosts.md#a-second-run) hosts have passed, do 400 get through the ramp, and how far are they from the gates? Only this size loads one etcd and one Ceph index with 400 hosts.
+The run is given 28 minutes from the request for machines, whatever phase it is then in.

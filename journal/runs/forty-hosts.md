@@ -78,3 +78,21 @@ and hosts refused resumes because they could not use the store. We found no caus
 ## A second run
 **The questions.** Do 40 hosts meet the gates now, also with a host and a storage node cut off? And do the interruptions end once each machine has a core that no host is pinned to ([eight hosts](eight-hosts.md))?
 The gate on a cut needs 40 hosts, and a fault in the newest changes should show here before it costs a run on 400.
+
+It ran 729e6c17 on `deploy/fleet/40-hosts`, as `breadth --seed 40123 --patience 8m --allow-interrupted --hold 5m`, with 33,176 sandboxes live. Halfway through the hold, one host and one storage machine of twelve were cut off for 152 s.
+That build had the timers that [kept a late daemon from interrupting commands](../standstills.md), which were then taken out. We stopped it after grading, so there was no `fsck`.
+
+**All 411,316 answers were right.** The 820 rollouts that failed were those of the host that was cut off. One command was interrupted, for the store and during the cut.
+
+| | Gate | Measured | Half; 90% of the hosts had finished |
+|---|---|---|---|
+| Group wait p50; p99 before the cut (564 groups) | | 2.8; 9.3 s | |
+| The same during it (521) | 2x | 2.8; 12.4 s, **met** at 1.3x | |
+| Storm | 3 s | 6.7 s | 3.9; 4.5 s |
+| Bytes read in it over those needed | 1.5x | 1.16x, **met** | |
+| Pause | 60 s | 74 s | 39; 50 s |
+| Resume | 60 s | 79 s | 60; 71 s |
+
+The report counts the pause and the resume as infinite, because of the lost host's sandboxes. The times above are those of the phases.
+The last hosts were on machines that lost 12 to 13% to the hypervisor, and needed 1.7 times the CPU time for each sandbox. In the storm the last host was given 64 forks, and in the resume 574 sandboxes where the others had 816, so both now go round a slow host. A pause cannot.
+The pause wrote 190 KiB a sandbox, and the resume made 1.5 reads for each.

@@ -188,7 +188,7 @@ func (t *Tracker) lock() time.Time {
 	t.mu.Lock()
 	now := time.Now()
 	if !t.lastBeat.IsZero() && now.Sub(t.lastBeat) > LeastSilence {
-		silence := &hold{Silence, "its host stood still"}
+		silence := &hold{Silence, "its host was suspended"}
 		t.standstills++
 		t.silentFrom, t.silentUntil = t.lastBeat, now
 		for a := range t.accounts {
