@@ -98,6 +98,9 @@ Calls on files need a container's root with its volumes, and before Linux 6.15 n
 | The same, until all have answered | 2.14 | 1.91 | 2.45 |
 | **Times quicker than 16 afresh** (the goal is 5) | 5.3 | 6.2 | 4.2 |
 
+So the goal is met in two runs of three, and an idle machine has yet to decide it. Against one start afresh, a fork of 16 is 0.9 to 1.6 times quicker.
+These runs are from before a create from a compose file ended with a save. That save slows the side that starts afresh, and so flatters the ratio.
+
 A profile of one such fork had 7.7 s of CPU time, on the crowded machine. Nothing in it stands out:
 
 | Part | Share |
@@ -110,6 +113,7 @@ A profile of one such fork had 7.7 s of CPU time, on the crowded machine. Nothin
 | The meter's looks at threads | 5% |
 
 PostgreSQL opens each table for writing, so its first query makes many first writes, and each searched all four containers. A search now covers only those that are joined to the writer's by volumes or a shared network.
+That came after the figures above, and its own gain has not been measured.
 
 **Not tried.** Containers' jails could come from a pool, if they could join a cgroup and a range of ids later. Siblings could unpack shared memory once between them. The containers of one restore could each have a tracer, which would shorten a single fork and save no CPU time.
 
