@@ -28,7 +28,8 @@ import (
 //
 //   - The host keeps those of inherited files by their contents, for all its sandboxes.
 //   - Each sandbox keeps its own by a stamp that survives a fork, and hands them on in its snapshots. So a child on
-//     another host reads no code that an ancestor has searched. A snapshot is hostile, so these are never shared.
+//     another host reads no code that an ancestor has searched. A snapshot is hostile, so it is given
+//     another's findings only in place of equal ones.
 
 // searchedContents is the host's.
 var searchedContents = otter.Must(&otter.Options[chunk.Hash, *stubs.Findings]{
@@ -87,6 +88,25 @@ func (s *searchedFiles) save() (saved []*state.SearchedFile) {
 		saved = append(saved, &state.SearchedFile{Inode: key.inode, Size: key.size, ChangedNs: key.changed, Findings: s.files[key]})
 	}
 	return saved
+}
+
+// restoredFindings has the latest findings that a snapshot has brought for each stamp.
+var restoredFindings = otter.Must(&otter.Options[stamp, *stubs.Findings]{
+	MaximumWeight: 16 << 20,
+	Weigher:       func(_ stamp, found *stubs.Findings) uint32 { return uint32(weightOf(found)) },
+})
+
+// shareFindings has relatives that were saved apart use one copy of equal findings, and so one template of their stubs.
+// Different files keep different copies, as that is how a searcher tells them apart.
+func shareFindings(saved []*state.SearchedFile) {
+	for _, file := range saved {
+		key := stamp{file.Inode, file.Size, file.ChangedNs}
+		if known, ok := restoredFindings.GetIfPresent(key); ok && proto.Equal(known, file.Findings) {
+			file.Findings = known
+		} else if weightOf(file.Findings) <= maxSearchedWeight {
+			restoredFindings.Set(key, file.Findings)
+		}
+	}
 }
 
 func (s *searchedFiles) load(saved []*state.SearchedFile) {

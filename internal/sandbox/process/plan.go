@@ -87,6 +87,7 @@ func newPlan(image *Image, occasion Occasion) (*plan, error) {
 }
 
 func planContainer(saved *state.State, occasion Occasion) (_ *plan, err error) {
+	shareFindings(saved.Searched)
 	p := &plan{state: saved, descendants: findDescendants(saved.Processes)}
 	if p.steps, err = planTree(saved.Processes); err != nil {
 		return nil, corrupt("%v", err)
