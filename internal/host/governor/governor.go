@@ -254,12 +254,13 @@ type loop struct {
 	recorder *recorder
 	watch    policy.Watch
 	// These are when each was last done.
-	stepped, measuredShared, measuredCPU, measuredOthers, warned time.Time
-	activeAtStep                                                 bool
+	stepped, measuredShared, measuredCPU, warned time.Time
+	activeAtStep                                 bool
 	// current is the policy's sample, and spare the array of the one before.
 	current, spare []policy.Sandbox
-	// leftByOthers is as last measured.
+	// leftByOthers is as last measured, and nextOthers when to do that again.
 	leftByOthers uint64
+	nextOthers   time.Time
 	// nextDisk is when to measure the disk again.
 	nextDisk time.Time
 	// frozen is Runtime.Frozen at the last step, and freezeBegan what that was before the present freeze.

@@ -100,10 +100,7 @@ func (l *loop) sample() (policy.Sample, []*member) {
 	sandboxes, _ := l.config.Sandboxes.Memory()
 	services, _ := l.config.Services.Memory()
 	// Hosts that share a machine may have been given more, between them, than it has.
-	if time.Since(l.measuredOthers) >= (l.crowding()-1)*slowEvery { // the kernel visits every sandbox's disk for that
-		l.measuredOthers, l.leftByOthers = time.Now(), l.config.Whole.LeftByOthers()
-	}
-	sample.Memory.Limit = min(max(l.leftByOthers, sample.Memory.Limit/leastLimitShare), sample.Memory.Limit)
+	sample.Memory.Limit = min(max(l.measureOthers(), sample.Memory.Limit/leastLimitShare), sample.Memory.Limit)
 	sample.Memory.Used = l.config.Whole.MemoryTotal()
 	// A large read that waits counts as made, so that others are parked for it.
 	toRead, toWrite := l.runtime.AwaitedRoom()
@@ -147,6 +144,17 @@ func (l *loop) sample() (policy.Sample, []*member) {
 		sample.Sandboxes[i] = m.sampled
 	}
 	return sample, members
+}
+
+// measureOthers returns the memory that others leave the host. The kernel visits every disk of the machine for that, so
+// it is read again only after long enough to keep its cost to a small part of the cores.
+func (l *loop) measureOthers() uint64 {
+	const parts = 200
+	if began := time.Now(); !began.Before(l.nextOthers) {
+		l.leftByOthers = l.config.Whole.LeftByOthers()
+		l.nextOthers = began.Add(min(parts*time.Since(began)/time.Duration(l.limits.Cores), slowEvery*l.crowding()))
+	}
+	return l.leftByOthers
 }
 
 // measureShared returns the last measurement, and starts another if that is due.
