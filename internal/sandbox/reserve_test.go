@@ -55,18 +55,3 @@ func TestTheReserveGivesWayToSandboxesThatNeedItsMemory(t *testing.T) {
 	y.LimitMemory(300 << 20)
 	eventually(t, "the reserve is empty", func() bool { return y.jails.Reserve().Len() == 0 })
 }
-
-func TestEqualHintsForFilesAreFollowedOnceAtATime(t *testing.T) {
-	set := func(length int64) []snapshot.Hint {
-		return []snapshot.Hint{{Memory: 1}, {Path: "a", Ranges: []snapshot.Range{{Length: length}}}}
-	}
-	var all fileHints
-	first, endFirst := all.take(set(1))
-	sibling, endSibling := all.take(set(1))
-	stranger, endStranger := all.take(set(2))
-	equal(t, [3]int{len(first), len(sibling), len(stranger)}, [3]int{1, 0, 1})
-	endFirst()
-	endSibling()
-	endStranger()
-	equal(t, len(all.starts), 0)
-}

@@ -149,8 +149,7 @@ type Runtime struct {
 	// fetching has the working sets on their way, by fetchKey.
 	fetching sync.Map
 	fetches  atomic.Int32 // under way, with their afterthoughts
-	// fileHints has those of the starts that are under way.
-	fileHints fileHints
+	siblings siblingStarts
 
 	mu        sync.Mutex
 	sandboxes map[*Sandbox]struct{} // nil once closed

@@ -191,10 +191,11 @@ func (l *launcher) boot(ctx context.Context, root snapshot.Root, manifest *snaps
 	}
 	var ofFiles []snapshot.Hint
 	if !s.trial {
-		var done func()
-		ofFiles, done = s.rt.fileHints.take(manifest.WorkingSet)
-		defer done()
-		options.Fetched, s.hints.hotMemory = s.rt.prefetch(root, manifest, ofFiles, image, options.Occasion).wait, hintedMemory(manifest.WorkingSet)
+		siblings, leave := s.rt.siblings.join(inheritanceOf(root, manifest))
+		defer leave()
+		var fetched *fetch
+		fetched, ofFiles = siblings.prefetch(s.rt, root, manifest, image, options.Occasion)
+		options.Fetched, s.hints.hotMemory = fetched.wait, hintedMemory(manifest.WorkingSet)
 	}
 	image.Room.Own, image.Room.Inherited, image.Room.Free = state.Room.GetOwn(), state.Room.GetInherited(), state.Room.GetFree()
 	size, free := diskFor(diskBytes(s.limits), image.Room)

@@ -51,8 +51,8 @@ func (f *fetch) wait() []snapshot.Hint {
 }
 
 // prefetch fetches ofFiles and the rest of a snapshot's working set, once for all the siblings that start together.
-func (rt *Runtime) prefetch(root snapshot.Root, m *snapshot.Manifest, ofFiles []snapshot.Hint, image *process.Image, occasion process.Occasion) *fetch {
-	key, fetched := fetchKey{root.Digest().String(), occasion}, &fetch{done: make(chan struct{})}
+func (rt *Runtime) prefetch(key fetchKey, m *snapshot.Manifest, ofFiles []snapshot.Hint, image *process.Image) *fetch {
+	occasion, fetched := key.occasion, &fetch{done: make(chan struct{})}
 	if under, way := rt.fetching.LoadOrStore(key, fetched); way {
 		return under.(*fetch)
 	}

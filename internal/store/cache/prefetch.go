@@ -48,6 +48,11 @@ func (c *Cache) PrefetchWhole(ids []pack.ID) {
 	}
 }
 
+// HasMostOf reports whether PrefetchWhole would find all of some packs mostly at hand.
+func (c *Cache) HasMostOf(ids []pack.ID) bool {
+	return !slices.ContainsFunc(ids, func(id pack.ID) bool { return !id.IsScratch() && (c.mirror.dir == "" || !c.mirror.hasMostOf(id)) })
+}
+
 // LoadWhole is PrefetchWhole, and returns when all that is on its way of those packs has arrived, or something has failed.
 func (c *Cache) LoadWhole(ctx context.Context, ids []pack.ID) error {
 	if len(ids) == 0 || !c.mirror.hasRoom() {
