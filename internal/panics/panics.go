@@ -28,7 +28,6 @@ func Recover(handle func(error)) {
 
 // Catch returns f's error, or its panic as an *Error.
 func Catch(f func() error) (err error) {
-	deepen(false)
 	defer Recover(func(cause error) { err = cause })
 	return f()
 }
@@ -37,16 +36,3 @@ func Catch(f func() error) (err error) {
 func Guard(f func() error) func() error {
 	return func() error { return Catch(f) }
 }
-
-// deepen has the stack grow once, while it has few frames to move, to the size that most work needs.
-//
-//go:noinline
-func deepen(never bool) {
-	if never {
-		var room [10 << 10]byte
-		keep(&room)
-	}
-}
-
-//go:noinline
-func keep(*[10 << 10]byte) {}
