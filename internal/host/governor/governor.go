@@ -299,7 +299,7 @@ func (l *loop) run() {
 	}
 }
 
-// crowding is the factor by which the closest watch is slowed, from 1 up. A step's cost grows with the sandboxes,
+// crowding is the factor by which the closest watch and that of a resting host are slowed, from 1 up. A step's cost grows with the sandboxes,
 // and it takes that from the cores that requests are waiting for. See journal/starts-on-one-core.md.
 func (l *loop) crowding() time.Duration {
 	const sandboxesPerCore = 200
@@ -309,7 +309,7 @@ func (l *loop) crowding() time.Duration {
 // interval is the time between two steps on a host that is short of nothing.
 func (l *loop) interval() time.Duration {
 	if l.runtime.Idle() && !l.activeAtStep {
-		return restInterval
+		return restInterval * l.crowding()
 	}
 	return calmInterval - tick.Interval/2
 }
