@@ -93,6 +93,7 @@ func (r *run) breadth(ctx context.Context) error {
 		{"pause", r.pauseAll},
 		{"weigh", alone(r.weighStore)},
 		{"evict", alone(r.evict)},
+		{"idle-paused", b.idle},
 		{"storm", b.storm},
 		{"evict-again", alone(r.evict)},
 		{"resume", b.resume},

@@ -14,7 +14,7 @@ import (
 )
 
 // extraPhases each do one thing to every resident sandbox, so that its cost can be measured alone.
-var extraPhases = []string{"idle", "calls", "snapshot", "calls-again", "park", "idle-parked", "wake"}
+var extraPhases = []string{"idle", "calls", "snapshot", "idle-paused", "calls-again", "park", "idle-parked", "wake"}
 
 // Slice changes breadth for a few hosts on one machine. Its zero value is the profile.
 type Slice struct {
