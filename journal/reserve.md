@@ -13,10 +13,12 @@ Just before that, the host has thrown hundreds of disks away, and has then had n
 | **Expect the sandboxes that were paused here** | Kept: `sandbox/reserve.go`. |
 
 ## How it works
-A host counts the sandboxes that it has paused and not resumed, up to the most that it has had. It keeps that many emptied disks in place of unmounting them, which removes work.
+A host counts the sandboxes that it has paused and not resumed, as far as they would bring it back to the most that it has had. The first 64 are left to the pools. It keeps that many emptied disks in place of unmounting them, which removes work.
 It also builds that many jails, but only while all its sandboxes rest. That moves work to a time when the core is free, and removes none. Any start may take from the reserve.
 
 It is built only while sandboxes have less than a quarter of the host's memory and threads, and is given up once they have half, or an hour after the last pause.
+
+*Our wrong guess* was that the count alone would do. The test of costs pauses sandboxes, destroys them and forks others, and found the host building jails for the destroyed ones beside the new.
 
 ## What it does not help
 A host that has paused nothing has no reserve, so a job that comes back on new machines gains nothing. A disk that has held over 2 MiB is not used again, and is then made in the idle time like a jail.

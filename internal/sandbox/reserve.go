@@ -17,10 +17,13 @@ import (
 // up once they have one part in keepShare. Its own jails count as theirs.
 const buildShare, keepShare = 4, 2
 
+// The first leastReserved sandboxes to come back need no reserve: so few jails take a core less than a second.
+const leastReserved = 64
+
 // A reserve counts the sandboxes that a host expects back. The lock is a leaf.
 type reserve struct {
 	rt *Runtime
-	// pooled is how many jails the host has ready anyway.
+	// pooled is how many sandboxes it leaves to the pools.
 	pooled int
 
 	mu sync.Mutex
@@ -33,15 +36,19 @@ type reserve struct {
 
 // notePause is told of a sandbox that has been paused, before it is freed.
 func (r *reserve) notePause(diskSize int64) {
-	r.rt.mu.Lock()
-	sandboxes := len(r.rt.sandboxes)
-	r.rt.mu.Unlock()
+	sandboxes := r.present()
 	r.mu.Lock()
 	r.most = max(r.most, sandboxes)
 	r.away = min(r.away+1, r.most)
 	r.pausedAt, r.diskSize = time.Now(), diskSize
 	r.mu.Unlock()
 	r.update()
+}
+
+func (r *reserve) present() int {
+	r.rt.mu.Lock()
+	defer r.rt.mu.Unlock()
+	return len(r.rt.sandboxes)
 }
 
 // noteResume is told of a sandbox that has been resumed.
@@ -52,13 +59,14 @@ func (r *reserve) noteResume() {
 	r.update()
 }
 
-// update tells the pool of disks how large the reserve is to be, and returns that.
+// update tells the pool of disks how large the reserve is to be, and returns that. It has nothing for those whose places others have taken.
 func (r *reserve) update() (size int) {
+	sandboxes := r.present()
 	r.mu.Lock()
 	if time.Since(r.pausedAt) > time.Hour { // they have gone elsewhere
 		r.away, r.most = 0, 0
 	}
-	size, diskSize := max(r.away-r.pooled, 0), r.diskSize
+	size, diskSize := max(min(r.away, r.most-sandboxes)-r.pooled, 0), r.diskSize
 	r.mu.Unlock()
 	if size > 0 && !r.memoryIsBelow(keepShare) {
 		size = 0
@@ -89,7 +97,7 @@ func (r *reserve) adjust(ctx context.Context) error {
 	if size > 0 && !r.threadsAreBelow(keepShare) {
 		size = 0
 	}
-	if jails.Len() > size {
+	if extra := jails.Len() - size; extra > 0 && (size == 0 || extra > r.pooled) { // starts under way are about to take some
 		jails.Trim(size)
 	}
 	rt.disks.TrimReserve()

@@ -24,7 +24,7 @@ func pauseSome(t *testing.T, y *yard, count int) (saved []snapshot.Root) {
 		b.Destroy()
 		saved = append(saved, c.Root)
 	}
-	eventually(t, "the idle host has built their jails", func() bool { return y.jails.Reserve().Len() == count })
+	eventually(t, "the idle host has built their jails", func() bool { return y.jails.Reserve().Len() >= count })
 	return saved
 }
 
@@ -36,7 +36,7 @@ func TestPausedSandboxesComeBackOnTheReserve(t *testing.T) {
 	stranger := y.start(t, y.base, Options{Child: true})
 	equal(t, stranger.sh("ls / | grep -c 'own-\\|pid' || true"), "0\n")
 	stranger.Destroy()
-	eventually(t, "the reserve is whole again", func() bool { return y.jails.Reserve().Len() == len(saved) })
+	eventually(t, "the reserve is whole again", func() bool { return y.jails.Reserve().Len() >= len(saved) })
 
 	for i, root := range saved {
 		b := y.start(t, root, Options{})
@@ -49,9 +49,9 @@ func TestPausedSandboxesComeBackOnTheReserve(t *testing.T) {
 
 func TestTheReserveGivesWayToSandboxesThatNeedItsMemory(t *testing.T) {
 	y := newYard(t)
-	pauseSome(t, y, 2)
+	pauseSome(t, y, 3)
 	y.start(t, y.base, Options{Child: true}).sh("python3 -c 'import time; heap = b\"x\" * (160 << 20); open(\"/ready\", \"w\"); time.sleep(1e6)' &>/dev/null & until [ -e /ready ]; do sleep 0.05; done")
-	eventually(t, "the reserve is whole again", func() bool { return y.jails.Reserve().Len() == 2 })
+	eventually(t, "the reserve is kept", func() bool { return y.jails.Reserve().Len() >= 2 })
 	y.LimitMemory(300 << 20)
 	eventually(t, "the reserve is empty", func() bool { return y.jails.Reserve().Len() == 0 })
 }

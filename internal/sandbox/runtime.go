@@ -222,7 +222,7 @@ func NewRuntime(ctx context.Context, cfg Config) (*Runtime, error) {
 		return nil, errors.Join(err, rt.Close())
 	}
 	rt.capacity.Store(limit)
-	rt.reserve = reserve{rt: rt, pooled: ready}
+	rt.reserve = reserve{rt: rt, pooled: max(ready, leastReserved)}
 	rt.work.Go(func() { rt.reserve.run(background) })
 	rt.work.Go(func() { rt.watchFailures(background) })
 	rt.work.Go(func() { rt.watchKills(background) })
