@@ -1,7 +1,7 @@
 # Starts on a host of one core
 
-**The problem.** The storm and the resume are bound by the hosts' cores ([the fleet's table](runs/fleet-table.md)). The aim was 28 ms of CPU for a cold fork with its answer, and a resume of 830 sandboxes in 42 s.
-**Nothing here was kept, and both aims are missed.** This entry has the profile, and what to try next.
+**The problem.** The storm and the resume are bound by the hosts' cores ([the fleet's table](runs/fleet-table.md)). The aim is 28 ms of CPU for a cold fork with its answer, and a resume of 830 sandboxes in 42 s.
+A first attempt kept nothing. The second is under [What was kept](#what-was-kept).
 
 ## Where it goes
 This is one run of `scripts/slice.py --hosts 1 --perf` at def45ebd, with 846 sandboxes, on a busy machine. It is from before the meter and the governor left resting sandboxes alone. The storm took 3.9 s and the resume 77.
@@ -21,7 +21,7 @@ This is one run of `scripts/slice.py --hosts 1 --perf` at def45ebd, with 846 san
 
 The profile is flat. Polling aside, no part is over a tenth, so 28 ms needs about six separate changes.
 
-## What was tried
+## The first attempt
 One host was restarted for each arm, and ran a storm of 80 forks and then a resume and a pause of 128 sandboxes. The machine was busy, and equal runs differ by 10% or more. There are fewer than three runs of each, so none is a result.
 
 | ms of CPU for each sandbox | Fork | Resume | Pause |
@@ -40,6 +40,53 @@ One host was restarted for each arm, and ran a storm of 80 forks and then a resu
 
 **No rehearsal in a resumed batch** ("sandbox: a resumed batch rehearses no lookups on full cores"; taken out). It should save 1.4 ms or more of a resume. It was never measured.
 
-## Not built
-- **Resuming a family as forks plus differences.** A resume costs lazyfs 7.7 ms more than a fork, as each sandbox has a tree of its own to attach and look names up in.
-- **Fewer superblocks,** and **taking etcd off a fork's path.** Hosts waited for etcd for under 1% of the fleet's storm, so the second helps only a lone fork.
+## What was kept
+A profile of the kernel and of user space together is as flat as that of Go alone: no function has 7%, and the largest is the context switch. But much of the work was done once for each sandbox where once for each family would do.
+Siblings read their inherited files through one attachment, so they are saved with the same hints. They also have the same `/dev`, the same bases of memory and the same call sites in their libraries.
+
+Two rigs were used, both on a busy machine. The small one resumed four families of 16 on one core, with no cluster and no store. Equal runs differed by a third in CPU time, but by about 5% in its ratio to the sandboxes' own, so that ratio is given.
+The other is the slice under `perf`, with the old and the new build side by side. **Each figure is of one run.**
+
+| Change | What it gains by itself | Rig |
+|---|---|---|
+| Siblings follow their hints for files once, and only the first rehearses lookups | 51 lookups become 32. All CPU, over the sandboxes': 3.60 to 3.36. | Small |
+| `/dev` is a layer that siblings share | 32 lookups become 20, and 5 listings 3. 3.36 to 3.23. | Small |
+| [Timer slack for Go's monitor thread](go-on-one-core.md) | 13% of the daemon in a fork, and 7 to 13% in a resume | Small |
+| [The disks of paused sandboxes are kept](reserve.md) | Making upper layers: 4.1 ms to 0.4 | Slice |
+| The governor's closest watch is slowed where a core has hundreds of sandboxes | The governor: 6.6 ms to 3.7 | Slice |
+| Siblings share the fetch of inherited memory, and equal findings of call sites | The daemon, over the sandboxes: 1.76 to 1.55. Garbage: 1,235 KiB to 873. In the profile the first is 0.6 ms and the second 0.15, without their garbage. | Small |
+| Siblings unpack inherited chunks once | Not measured alone. Unpacking for copied pages was 1.3 ms. | |
+| The machine's free memory is read as often as its cost allows | Not measured alone. It was 0.9 ms of a resume and 1.6 of a fork: `/proc/meminfo` visits every loop device. | |
+| The warden does not poll the socket between the daemon and lazyfs | Not measured alone. Each message woke it, for 0.5 ms of a resume. | |
+
+The first five together took the slice from 96.7 to 78.9 ms for a resume, from 72.8 to 58.6 for a cold fork and from 18.2 to 16.4 for a call, while the machine's load was about 100.
+
+## What lost
+- **No listing of small directories near the top** ("lazyfs: a small directory near the top is not listed for its lookups"; taken out). Three listings became five more lookups, and the CPU time was the same.
+- **Growing each goroutine's stack once** ("panics: a prototype that grows a goroutine's stack once, before its work"; taken out). It saved 0.2 ms, and would leave larger stacks in goroutines that live long.
+- **Two starts at a time in place of eight,** for the sake of the processor's caches. It was no better: 1.64 against 1.55.
+- **A sibling's tree as a base** ([warm-branches.md](warm-branches.md)) was our first plan, and was not built once we had listed the lookups. A base cannot spare those in the root, which every tree's own layer must answer, and most of the others were in `/dev`.
+- *A wrong guess:* the 290,000 changes of priority and 168,000 drops of caches on 200 hosts looked like the governor's cost. They are one or two for each sandbox, and do not show in the slice's profile. Its sampling does.
+
+## What is left, and the roofline
+This is the small rig's last profile, on a quieter core, with jails and disks from the reserve. It leaves out the store, the governor, the gateway's calls and most garbage collection.
+
+| ms of CPU for a resume with its answer | |
+|---|---|
+| The programs: bash, cat and Python | 4.8 |
+| Init: entering the disk, and the restore's calls | 3.6 |
+| Copying pages in and mapping the base | 3.8 |
+| The overlay and the rest of the start, in the daemon | 3.0 |
+| lazyfs | 2.6 |
+| The tracer | 2.3 |
+| The command, with the stubs for its two programs | 1.5 |
+| Go's runtime, the meter and the rest | 2.8 |
+| All | 24.4 |
+
+The programs are the hard limit, at a fifth. With the kernel's own work for a mount, two processes and their pages, a design that keeps jails and ptrace needs about half of this.
+No remaining part is over a sixth, and each is many steps of under 0.5 ms. On the slice, the meter (3.0 ms of 83), the collector (3.4) and the governor are what grows with the host's sandboxes.
+
+Not built:
+- **Fewer superblocks,** and a jail that is used again. A host with no reserve still pays about 9 ms for a jail and a disk.
+- **Taking etcd off a fork's path.** Hosts waited for etcd for under 1% of the fleet's storm, so it helps only a lone fork.
+- **Timer slack on larger hosts.** It would also lengthen a sleep in Go's work stealing, and a busy machine could not show whether that delays a lone start.
