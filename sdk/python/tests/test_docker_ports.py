@@ -112,6 +112,19 @@ def test_names_limits_and_a_tmpfs_outlast_a_park_a_pause_a_fork_and_a_rollback(e
     assert made.exec_run("find /opt /run -mindepth 1").output == b""
 
 
+def test_a_forked_reader_sees_the_first_write_to_a_file_in_a_tmpfs(engine):
+    made = engine.containers.run("base", "sleep 1h", tmpfs={"/opt": ""}, detach=True)
+    flags = "import os; print([os.statvfs(p).f_flag & (os.ST_NOEXEC | os.ST_RDONLY) for p in ('/opt', '/sys')])"
+    reader = "exec 3</opt/f; touch /open; until [ -e /go ]; do sleep 0.05; done; cat <&3 >/tmp/s; mv /tmp/s /seen"
+    with Client() as yard:
+        box = yard.sandbox(made.id)
+        assert box.exec(["python3", "-c", flags]).stdout == "[8, 9]\n"
+        box.exec(f"echo old >/opt/f; setsid sh -c '{reader}' >/dev/null 2>&1 & until [ -e /open ]; do sleep 0.05; done")
+        with box.snapshot() as snapshot:
+            write = "echo new 1<>/opt/f; touch /go; until [ -e /seen ]; do sleep 0.05; done; cat /seen"
+            assert snapshot.fork()[0].exec(write).stdout == "new\n"
+
+
 def test_an_image_keeps_no_names_of_its_container(engine):
     made = engine.containers.run("base", "sleep 1h", hostname="box", extra_hosts={"db": "10.1.2.3"}, detach=True)
     script = "hostname; cat /etc/hostname; grep -cw db /etc/hosts; true"

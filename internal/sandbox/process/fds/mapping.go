@@ -154,10 +154,12 @@ func inUpperLayer(via string) bool {
 	return unix.Statx(unix.AT_FDCWD, via, 0, unix.STATX_BTIME, &st) == nil && st.Mask&unix.STATX_BTIME != 0 && IsOnOverlay(via)
 }
 
-// IsOnOverlay reports whether a link in /proc leads to the sandbox's disk. The overlay that shows /sys has no programs.
+// IsOnOverlay reports whether a link in /proc leads to the sandbox's disk. The overlay that shows /sys has no programs, and no upper layer.
+// A directory of the disk has both those flags only as a read-only --tmpfs, which is empty.
 func IsOnOverlay(via string) bool {
+	const sysFlags = unix.ST_NOEXEC | unix.ST_RDONLY
 	var fs unix.Statfs_t
-	return unix.Statfs(via, &fs) == nil && fs.Type == unix.OVERLAYFS_SUPER_MAGIC && fs.Flags&unix.ST_NOEXEC == 0
+	return unix.Statfs(via, &fs) == nil && fs.Type == unix.OVERLAYFS_SUPER_MAGIC && fs.Flags&sysFlags != sysFlags
 }
 
 // isStale reports whether a mapping was made before its file was copied up. Nothing in /proc tells, so it maps
