@@ -129,7 +129,7 @@ An *independent* check or review is one by a model that had not written what it 
 - [The pause and the resume of a full host](preemption-of-a-full-host.md)
 - [Keeping a full host short of its hard limit](short-of-the-limit.md), whose ration is replaced by
 - [Writing offloads in the background, and a host that does not collapse](write-behind.md)
-- [What is left of the pager's cost, and what memory is worth](pager-roofline.md)
+- [What is left of the pager's cost, and what memory is worth](pager-roofline.md); [what a full host's CPU could be spared](host-cpu.md)
 - [Fewer trips to etcd for a host's wave](waves.md)
 
 **Adoption**

@@ -61,7 +61,7 @@ The rest is mostly the background process, whose CPU time no command reports, an
   [letting slow commands give way](../who-gives-way.md) and [cloning large files](../cloned-files.md) removed most of that. Each page has what its change gains alone on a small rig. **At full size they were measured only together.**
 - **Now the last groups are mostly those with more work.** Over half of their time is their own CPU.
 - **The host is busy at its peak, so it needs less to do.** 30 of 32 cores are in use, where the aim is 22, and the CPU for a rollout has not fallen. The pager has nearly half of the daemon's time, and [is near its own limit](../pager-roofline.md).
-- **The pause and the resume leave a third of the cores idle.** The cause was not found. More store reads at once did not shorten the resume.
+- **The pause and the resume leave a third of the cores idle.** The cause was not found. More store reads at once did not shorten the resume, and [70 threads are ready to run meanwhile](../host-cpu.md#idle-cores-in-the-pause-and-the-resume).
 
 ## What stands in the way
 **A host with no spare cores cannot absorb stolen ones.** Work arrives on the clock, so the queue grows for as long as they are gone.
