@@ -9,7 +9,7 @@ import (
 // A list has room for a number for each page of a window.
 type list = [windowPages]uint64
 
-// Each return of a process's memory needs these for every window. As garbage they cost the collector a tenth of the return's own time.
+// Each return of a process's memory needs these for every window. See journal/host-cpu.md.
 var (
 	lists        = poolOf[list]()
 	portionLists = poolOf[[4]list]()
