@@ -1,6 +1,6 @@
 # A replay lets a later call overtake a cancelled command
 
-**Ids:** CF-2. [An independent check](../runs/check-of-2c40d0ad.md) found it. It is fixed.
+**Ids:** CF-2. [An independent check](../runs/check-of-2c40d0ad.md) found it. It is fixed. What is left, below, is CF-3, which is open and has no marked test yet.
 
 **How it shows.** A caller gives up `sleep 1; printf a >>/log; sleep 100` after 3 s, and then runs `printf b >>/log`. The log has `ab`. After `recover(replay=True)` it has `ba`, and there is no error.
 The Go client did the same once without the first `sleep`, on a busy machine.
