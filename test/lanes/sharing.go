@@ -41,6 +41,8 @@ var needOwnCores = anyOf(
 	// These compare clocks, or want a timeout to be scored, which a stall of a second would excuse.
 	`/test_(clocks_and_proc_mem|interrupted|hung_gateway)\.py`, `::test_\w*(is|are)_scored`, `arrives_late`, `test_steered_by_a_rollout`,
 	`::test_a_background_job_that_lost_time_is_reported$`,
+	// These need most of a core to get their work done within their limits.
+	`::test_episodes_survive_a_pause$`, `test_inspect\.py::test_page$`, `::test_a_sandbox_does_not_expire_while_its_renewals_are_refused`,
 	// This one gives a host a second to check which store has taken its write.
 	`::TestAWaitingPauseIsNotAcknowledgedByAnEarlierCopyOfTheStore$`,
 )

@@ -294,8 +294,8 @@ async def test_download_leaves_out_what_goes_meanwhile(box, tmp_path, monkeypatc
     await box.exec("mkdir -p /t/gone-too; touch /t/gone /t/reward")
     listdir = box.listdir
 
-    async def list_and_remove(path):
-        entries = await listdir(path)
+    async def list_and_remove(path, **options):
+        entries = await listdir(path, **options)
         await box.exec("rm -rf /t/gone*")
         return entries
 
