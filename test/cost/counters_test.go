@@ -2,10 +2,12 @@ package main
 
 import (
 	"encoding/binary"
+	"encoding/xml"
 	"errors"
 	"fmt"
 	"io"
 	"net/http"
+	"net/http/httptest"
 	"os"
 	"regexp"
 	"strconv"
@@ -27,7 +29,25 @@ type countedStore struct {
 func (s *countedStore) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	s.requests.Add(1)
 	s.bytes.Add(max(r.ContentLength, 0))
-	s.Bucket.ServeHTTP(countedAnswer{w, s}, r)
+	if r.URL.Query().Has("delete") {
+		s.deleteAll(countedAnswer{w, s}, r)
+	} else {
+		s.Bucket.ServeHTTP(countedAnswer{w, s}, r)
+	}
+}
+
+// deleteAll takes a batch, as S3 and Ceph do. Otherwise a host sends a request for each of a round's witnesses, in whichever later span.
+func (s *countedStore) deleteAll(w http.ResponseWriter, r *http.Request) {
+	type object struct{ Key string }
+	var batch struct{ Object []object }
+	must(xml.NewDecoder(r.Body).Decode(&batch))
+	for _, o := range batch.Object {
+		s.Bucket.ServeHTTP(httptest.NewRecorder(), httptest.NewRequestWithContext(r.Context(), http.MethodDelete, "/bucket/"+o.Key, nil))
+	}
+	_ = xml.NewEncoder(w).Encode(struct { // its caller may have gone
+		XMLName xml.Name `xml:"DeleteResult"`
+		Deleted []object
+	}{Deleted: batch.Object})
 }
 
 type countedAnswer struct {

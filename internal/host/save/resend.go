@@ -14,7 +14,9 @@ import (
 func (u *Upload) Move(ctx context.Context, saves ...*Saved) error {
 	for _, s := range saves {
 		for !u.settle(s) && slices.ContainsFunc(s.Root.Packs, u.uploader.IsLate) {
+			before := u.uploader.Bytes()
 			moved, err := u.rewriter.Rewrite(ctx, s.captured, s.known...)
+			u.resent.Add(u.uploader.Bytes() - before)
 			if err != nil {
 				return err
 			}

@@ -23,6 +23,8 @@ type slowDisks struct {
 	delay  func(put int64) time.Duration
 	puts   atomic.Int64
 	stored atomic.Pointer[string]
+	// busy is how long a save does other work between starting its puts and waiting for them.
+	busy time.Duration
 }
 
 func (s *slowDisks) Put(ctx context.Context, name string, _ []byte) error {
@@ -76,8 +78,16 @@ func saveOften(t *testing.T, store *slowDisks, n int) {
 	for range n {
 		up, openErr := p.Begin(ctx, Options{Movable: true})
 		saved, addErr := up.Add(ctx, root)
+		size := up.Bytes()
+		if store.busy > 0 {
+			addErr = errors.Join(addErr, up.Cut(ctx))
+			time.Sleep(store.busy)
+		}
 		if err := errors.Join(openErr, addErr, up.Flush(ctx, &saved)); err != nil {
 			t.Fatal(err)
+		}
+		if up.Bytes() != size {
+			t.Fatalf("a save of %d bytes counts as %d", size, up.Bytes())
 		}
 		if id := saved.Root.Packs[0]; id.Upload != up.ID() || id.String() != *store.stored.Load() {
 			t.Fatalf("it would commit %v through %v, and the store has %s", id, up.ID(), *store.stored.Load())
@@ -111,5 +121,16 @@ func TestAStoreThatIsSlowForAllGetsLittleMoreToDo(t *testing.T) {
 		if saveOften(t, store, 100); store.puts.Load() > 110 {
 			t.Errorf("100 saves took %d puts", store.puts.Load())
 		}
+	})
+}
+
+func TestALatePackThatArrivesBeforeItIsWrittenAgainCounts(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		saveOften(t, &slowDisks{busy: time.Minute, delay: func(put int64) time.Duration {
+			if put%10 == 0 {
+				return 30 * time.Second
+			}
+			return 20 * time.Millisecond
+		}}, 30)
 	})
 }

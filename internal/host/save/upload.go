@@ -2,6 +2,7 @@ package save
 
 import (
 	"context"
+	"sync/atomic"
 
 	"github.com/forkyard/forkyard/internal/store/pack"
 	"github.com/forkyard/forkyard/internal/store/snapshot"
@@ -14,6 +15,8 @@ type Upload struct {
 	rewriter      *snapshot.Rewriter
 	id            pack.UploadID
 	closed, ended bool
+	// resent is at least what has been added again in place of late packs.
+	resent atomic.Int64
 }
 
 // A Saved is a root that has been added.
@@ -69,8 +72,10 @@ func (u *Upload) Add(ctx context.Context, root snapshot.Root, known ...snapshot.
 // ID names the upload to the ledger.
 func (u *Upload) ID() pack.UploadID { return u.id }
 
-// Bytes is the size of its packs so far. What was written twice counts once.
-func (u *Upload) Bytes() int64 { return u.uploader.Bytes() - u.uploader.LateBytes() }
+// Bytes is the size of its packs so far. What was written twice counts once. A late pack may arrive before it is written again.
+func (u *Upload) Bytes() int64 {
+	return u.uploader.Bytes() - min(u.uploader.LateBytes(), u.resent.Load())
+}
 
 // Unstored is as for a pack.Uploader.
 func (u *Upload) Unstored() int64 { return u.uploader.Unstored() }
