@@ -56,3 +56,10 @@ The next widest type has a limit too, so that methods do not just move. `make bu
 A snapshot that is taken alone went from 3.4 requests to the store to 6.9, and from 12,100 allocations to 13,900. By reading, the cause is a9c2943c, which checks that the store has the last save (OU-16).
 Those requests come with each round of witnesses, so snapshots that are taken together share them. We accepted that cost for the fix of a loss, and raised the budgets.
 The limits on shape were also set afresh once all the fixes had been merged, and are higher than 0.2.0 would have had: `Ledger` has 224 methods, and had 212.
+
+## Later changes
+Two budgets rose in 567c6929 with no fix to pay for them. A snapshot's bytes to the store went from 23,356 to 29,000. About 2,000 of those are the bodies of deletions in batches, and **the cause of the rest was not traced**.
+An idle sandbox's allocations went from 4 to 15 a second, which is the middle of their spread.
+
+`Ledger` went from 223 methods to 141 in 01bd3e5a. Its connection, etcd's space, idempotency keys, the store's guard, uploads and accounts became types of their own, in named fields.
+As with [the parts of a sandbox](parts-of-a-sandbox.md), a program on `go/types` made the move. `Host` still has 194.
