@@ -44,3 +44,30 @@ Each row is one run. Times are p50 and p99 in ms. "Stolen" is in core-seconds ov
 - **The host's weight** matters only beside other processes, as on this one machine. By default the whole host weighs as much as one of those, and that is spread over 32 cores.
   Raising it cut the tails of forks and parked resumes by a third to a half in three calm runs, and did nothing in a disturbed one. It also moved the wait: the gateway's threads waited for 3 cores in place of 0.6, and the median resident resume took a third longer. It was not kept, as etcd shares that cost.
 - **Giving way seems to be needed.** Without it the 16 rollouts that had waited most by the pause had 4.1 and 4.2 s. The comparable runs with it had 3.0 to 3.7.
+
+## The lock is that of sysfs
+A third VM gave the cause. We read the kernel stack of every init, worker and thread of the daemon that was in uninterruptible sleep, about 85 times in the 13 s.
+
+A new network device adds its files to sysfs one by one, each under the write lock of all sysfs, and holds the lock of all network devices (RTNL) meanwhile. The daemon took the first lock for reading at each step of each path that it opened there:
+two counters of ext4 for each command, and a third whenever it measured a disk. On busy cores each handover between readers and the writer waits for a core, so all builds queue for RTNL. That last step is inferred from the kernel's source and from the cure.
+
+**The cure keeps those three files open,** and two of each sandbox's cgroup, since a read of an open file takes no such lock. It costs five descriptors a sandbox.
+
+| One run each, all disturbed | Stolen; cores stolen at the peak | Stacks in a lookup in sysfs or a cgroup; inits waiting for RTNL | Resident | Parked | Cold | Fork 16 |
+|---|---|---|---|---|---|---|
+| Before | 185; 3.4 | 1,080; 757 | 38; 201 | 70; 1,042 | 123; 889 | 109; 1,010 |
+| The last 20 jails of the pool are kept for wakes and resumes | 123; 2.1 | | 32; 167 | 76; 639 | 129; 841 | 110; 937 |
+| **The files are kept open,** with a trace | 165; 4.5 | | 32; 217 | 68; 591 | 124; 793 | 109; 1,001 |
+| Both | 188; 2.0 | **213; 24** | 35; 178 | 79; 541 | 128; 540 | 114; 709 |
+| Both, and the host's weight | 143; 0.4 | | 44; 124 | 91; 300 | 138; 404 | 118; 381 |
+
+The queue for RTNL all but went, and building fell from 70% of the slowest wakes to about 30%. **The gain in p99 is not established,** as stolen time varied as much as the change did. The kept jails showed no gain, and were taken out.
+
+The cure was measured too late to pass CI, so it is not in the product yet. It is the commits "disk, cgroup: a command looks up no file of sysfs or of its cgroup" and those that follow it.
+It lowers the counts of system calls, so it needs `make budgets`, and three alternating pairs on a calm machine. The commits that begin with "lab:" have the reader of traces, the sampler of stacks, the fluid model and each variant.
+
+## What stands in the way
+- **Cores.** Commands spent 33 to 63% of their time waiting for one at the peak, with only 24 to 28 of 32 busy. The daemon's threads waited about twice as long as they ran. Every step of a start is a wake-up that pays that.
+  The median parked resume takes 70 ms there, and 17 on an idle host. So even with no tail, the bar of 50 ms needs fewer wake-ups in a start, or spare cores.
+- **The cgroups' locks.** Opening a cgroup's files to set its limits took 30 to 45 ms of many of the slowest starts. The writer is probably the making and removing of groups when no spare one is clean; we did not confirm that.
+- **The host's own disk.** Some stacks show the daemon's reads and ext4's workers waiting behind write-back.

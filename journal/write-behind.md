@@ -47,10 +47,21 @@ At full size, on seed 2742857622, with Ceph and probes, each build ran twice on 
 | 518a330a: compression, the backlog and the first gate | 12.2; 37.0 | 29; 977 |
 | 0c206651: slots that dwindle, with cloned files, express slots and the warm resume | 5.8; 70.8 | 9; 2,302 |
 
-The turns that follow the disk, the eight writers, the longer head start, the resume that waits, and uncompressed offloads on busy cores came after all these runs. **None of those five has been measured.**
+The turns that follow the disk, the eight writers, the longer head start, the resume that waits, and uncompressed offloads on busy cores came after all these runs. **None of those five has been measured alone.**
+
+Three whole runs of the rig later had all five, and [a head start for every wait](who-gives-way.md#a-longer-head-start). They ran side by side on one VM, on seed 7731, while 143 core-seconds were stolen from it. None had a wrong answer or evicted a base.
+They also had [two changes to starts](tails-of-a-full-host.md#the-lock-is-that-of-sysfs) that are not in the product.
+
+| Disk, MiB/s | Worst; mean rollout, s | Of the mean, in the queue | Pause; resume, s | `Interrupted` |
+|---|---|---|---|---|
+| 80 | 7.3; 3.0 | 0.05 | 21.7; 11.0 | **100** |
+| 40 | 14.2; 5.2 | 1.8 | 23.4; 14.5 | 0 |
+| 40, and sandboxes with over 1 MiB are offloaded while the disk is behind, in place of 4 | 13.2; 4.5 | 1.0 | 24.9; 9.8 | 0 |
+
+So half the speed took 1.9 times as long, in this one pair. **The reason for the 100 interrupted commands was not recorded,** and they fail that run. The third row is within the noise of one run, and was not kept.
 
 ## What stands in the way
-- **Half the disk's speed takes four times as long, where the bar is two.** In the 50 s after the resume the host wrote 1.6 GiB from its daemon and 0.36 from lazyfs, to a disk that takes 2.0, and most of that comes in the first 20 s.
+- **Half the disk's speed took four times as long at 1694a833, where the bar is two.** In the 50 s after the resume the host wrote 1.6 GiB from its daemon and 0.36 from lazyfs, to a disk that takes 2.0, and most of that comes in the first 20 s.
   The backlog had room for 0.6 GiB. So the mean rollout must lose about 8 s, and did. The worst lost 21, which the longer head start is meant to even out.
 - **Heavy stealing still brings the host to its limit.** In the run that lost 8 to 12 cores for two minutes, private memory reached 8.1 GiB while 118 MiB/s were written. Above 91.5% the backlog may not grow, so offloads wait for the disk just when compressing would free most.
   That rule protects a host from one vast process whose pages do not compress. Letting small offloads pass it is the next thing to try. The slowest rollouts of that run lost half their time in forks that admission held back.
