@@ -1,6 +1,7 @@
 # What is left to try
 
 ## First
+- One run of `scripts/host-rig.sh slow 7731` had [100 interrupted commands](write-behind.md) on its faster disk. Run it again, and read their reasons.
 - The failures on [400 hosts](runs/forty-hosts.md#then-400-hosts), and the two unexplained finds of [the last check](runs/check-of-0fe06602.md).
 - `TestDoctorFromABusyShell` still fails with its guest held to one core, also with tries of 4 s at a lone etcd (one run, on a core that was shared at first).
 
@@ -9,6 +10,8 @@ These commits are in the history through merges that changed no file. So cherry-
 
 | Commits | What | What it still needs |
 |---|---|---|
+| 81fc0d1b, 65aa4b68, 85476646, 17edb08b, in that order | [A command looks up no file of sysfs](tails-of-a-full-host.md#the-lock-is-that-of-sysfs), which all but removes the queue for the kernel's network lock. | It was not compiled after the last commit. `make budgets`, and three alternating pairs on a calm machine. |
+| 16bd7dc9, a7da6561 | A rig for what a dead host costs the other rollouts, and a build to compare it with. | It has never been timed. |
 | 1833622c | [Cloned files](cloned-files.md) on XFS: a first write into 512 MiB takes 24 ms in place of 233. | The copy-up, full-disk and fault tests on XFS, and a capture that skips shared blocks. A salvage needs a cut copy-up to read as the inherited file. |
 | Up to ea9ee6b6 | Commands that wait for the disk give way, and files in use are dropped later. | The tests of pressure and of the full host. |
 | f026657b to 7f1dd700 | Two fixes for SLOW-1, and their journal entry. | The fault tests. A read that is lost twice takes 31 s in place of 2. |
