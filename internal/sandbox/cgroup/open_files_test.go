@@ -9,7 +9,7 @@ import (
 func TestOpenCountersStayFresh(t *testing.T) {
 	group := newGroup(t, 64<<20)
 	group.KeepOpen()
-	if len(group.open) != 2 {
+	if len(group.open) != 4 {
 		t.Fatalf("it keeps %v open", group.open)
 	}
 	for range 2 {
