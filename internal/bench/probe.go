@@ -4,6 +4,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"log/slog"
+	"strings"
+	"sync/atomic"
 	"time"
 
 	"github.com/forkyard/forkyard/api"
@@ -140,13 +143,17 @@ func (r *run) timeResume(ctx context.Context, box *client.Sandbox, answer work.C
 		err = api.Errorf(api.SandboxLost, "%s was lost before it was resumed", box.ID)
 	}
 	if err == nil {
-		err = r.call(ctx, box, answer)
+		rpc := time.Since(began)
+		var exit *api.Exit
+		exit, err = r.callAs(ctx, box, answer, client.NewKey())
+		name, _ := ctx.Value(nameKey{}).(string)
+		logProbe(name, began, rpc, exit)
 	}
 	return time.Since(began), err
 }
 
 func (p *probe) resume(ctx context.Context, name string) error {
-	took, err := p.timeResume(ctx, p.box, p.state.Answer())
+	took, err := p.timeResume(context.WithValue(ctx, nameKey{}, name), p.box, p.state.Answer())
 	return p.sample(name, took, err)
 }
 
@@ -199,9 +206,17 @@ func answersOf(task *work.Task, purpose string, n int) []work.Call {
 }
 
 func (r *run) forkAndAnswer(ctx context.Context, snap *client.Snapshot, answers []work.Call) ([]*client.Sandbox, error) {
+	began := time.Now()
 	boxes, err := r.fork(ctx, snap, len(answers), r.options(false))
+	rpc := time.Since(began)
 	errs := make([]error, len(boxes))
-	each(boxes, 0, func(i int, box *client.Sandbox) { errs[i] = r.call(ctx, box, answers[i]) })
+	var last atomic.Pointer[api.Exit]
+	each(boxes, 0, func(i int, box *client.Sandbox) {
+		exit, err := r.callAs(ctx, box, answers[i], client.NewKey())
+		errs[i] = err
+		last.Store(exit)
+	})
+	logProbe("fork", began, rpc, last.Load())
 	return boxes, errors.Join(err, first(errs))
 }
 
@@ -254,4 +269,12 @@ func (r *run) weighIdleForks(ctx context.Context) error {
 	// The difference is noisy, so it may not come out below what one sandbox is charged.
 	r.report.Figure(report.IdleForkBytes, report.Number(max((totals[1]-totals[0])/(groups*work.Width), float64(record.Usage.GetPrivateBytes()))))
 	return nil
+}
+
+type nameKey struct{}
+
+func logProbe(name string, began time.Time, rpc time.Duration, exit *api.Exit) {
+	lost, t := exit.GetStalled(), exit.GetTiming()
+	slog.Debug("probe_"+strings.TrimPrefix(name, "resume "), "all", time.Since(began).Milliseconds(), "rpc", rpc.Milliseconds(), "queue", t.GetQueueUs()/1000, "run", t.GetRunUs()/1000,
+		"cores", lost.GetCpuUs()/1000, "host", lost.GetHostUs()/1000, "store", lost.GetStoreUs()/1000)
 }

@@ -3,7 +3,9 @@ package host
 import (
 	"context"
 	"errors"
+	"github.com/forkyard/forkyard/internal/lab"
 	"hash/crc32"
+	"strings"
 	"time"
 
 	"connectrpc.com/connect"
@@ -83,6 +85,9 @@ func (h *Host) events(ctx context.Context, in *instance, key string, out *connec
 }
 
 func (g guest) Exec(ctx context.Context, req *api.ExecRequest, out *connect.ServerStream[api.ExecEvent]) error {
+	if strings.Contains(req.Script, "echo sum") {
+		defer lab.Region("answer")()
+	}
 	ctx, number := command.Numbered(phase.Begin(ctx))
 	_, err := g.call(ctx, req.Target, func(in *instance) error {
 		began := time.Now()

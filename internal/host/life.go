@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"github.com/forkyard/forkyard/internal/lab"
 	"maps"
 	"slices"
 	"sync"
@@ -60,6 +61,9 @@ func (h *Host) Reserve(ctx context.Context, req *api.ReserveRequest) (*api.Reser
 // Start implements Host.
 func (h *Host) Start(ctx context.Context, req *api.StartRequest) (*api.HostOutcomes, error) {
 	defer h.governor.Release(req.Reservation)
+	if len(req.Ids) == 16 {
+		defer lab.Region("fork")()
+	}
 	ctx = phase.Begin(ctx)
 	var refusal error
 	if absent := h.absent(req.Ids); len(absent) > 0 && !h.governor.Holds(req.Reservation) {
@@ -111,6 +115,15 @@ func (h *Host) Resume(ctx context.Context, req *api.HostBatch) (*api.HostOutcome
 	defer h.attend(req.Ids)()
 	admitted := h.absent(req.Ids)
 	if len(admitted) < leastSiblings {
+		if len(req.Ids) == 1 {
+			if in := h.running(req.Ids[0]); in == nil {
+				defer lab.Region("cold")()
+			} else if in.Parked() {
+				defer lab.Region("wake")()
+			} else {
+				defer lab.Region("res")()
+			}
+		}
 		return h.resume(ctx, req, admitted)
 	}
 

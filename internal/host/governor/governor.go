@@ -17,6 +17,7 @@ package governor
 import (
 	"cmp"
 	"context"
+	"github.com/forkyard/forkyard/internal/lab"
 	"log/slog"
 	"maps"
 	"slices"
@@ -122,6 +123,12 @@ func New(config Config) *Governor {
 		reservations:  map[string]func(){},
 		displaced:     map[string]displaced{},
 		draining:      make(chan struct{}),
+	}
+	if lab.On("s") {
+		g.settings.SlotsPerCore, g.settings.ExpressShare = 1, 2
+	}
+	if lab.On("e") {
+		g.settings.ExpressShare = 2
 	}
 	g.policy = policy.New(g.settings)
 	g.disk = &diskAccount{governor: g}

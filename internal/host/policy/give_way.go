@@ -2,6 +2,7 @@ package policy
 
 import (
 	"cmp"
+	"github.com/forkyard/forkyard/internal/lab"
 	"slices"
 )
 
@@ -11,7 +12,7 @@ import (
 
 // givingWay returns the sandboxes that are to have a lower weight.
 func (st *step) givingWay() map[ID]bool {
-	if !st.coresAreBusy() {
+	if !st.coresAreBusy() || lab.On("g") {
 		return nil
 	}
 	var slow []*request

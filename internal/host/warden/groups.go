@@ -3,7 +3,9 @@ package warden
 import (
 	"context"
 	"errors"
+	"github.com/forkyard/forkyard/internal/lab"
 	"log/slog"
+	"runtime"
 	"time"
 
 	"github.com/forkyard/forkyard/internal/sandbox/cgroup"
@@ -62,6 +64,15 @@ func makeGroups(own *cgroup.Group, name string, config Config) (g *groups, err e
 			// Every sandbox waits for the daemon and lazyfs, and so does the fence.
 			g.services.SetCPUWeight(400),
 		)
+	}
+	if lab.On("w") {
+		_ = g.whole.SetCPUWeight(100 * uint64(runtime.NumCPU()))
+	}
+	if lab.On("W") {
+		_ = g.services.SetCPUWeight(3000)
+	}
+	if lab.On("S") {
+		_ = g.sandboxes.SetCPUIdle(true, 1)
 	}
 	if err != nil {
 		return nil, errors.Join(err, g.remove())
