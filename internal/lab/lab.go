@@ -3,11 +3,13 @@ package lab
 
 import (
 	"context"
+	"fmt"
 	"os"
 	"runtime/trace"
 	"slices"
 	"strconv"
 	"strings"
+	"sync"
 	"time"
 )
 
@@ -42,4 +44,17 @@ func init() {
 			f.Close()
 		}
 	}()
+}
+
+var notes = sync.OnceValue(func() *os.File {
+	if os.Getenv("FY_TRACE") == "" {
+		return nil
+	}
+	f, _ := os.Create(os.Getenv("FY_TRACE") + "-notes" + strconv.Itoa(os.Getpid()))
+	return f
+})
+
+// Note adds a line of readings.
+func Note(format string, args ...any) {
+	fmt.Fprintf(notes(), "t %.2f "+format+"\n", append([]any{float64(time.Now().UnixMilli()) / 1000}, args...)...)
 }

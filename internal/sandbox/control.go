@@ -33,7 +33,9 @@ type Activity struct {
 	// Hindered is for how long, in all, it has had work to do and has waited for a core or for the host. It is as late.
 	Hindered time.Duration
 	// Demand is how many cores it wanted when the meter last found a command running, at DemandAt.
-	Demand   float64
+	Demand float64
+	// Starved is the share of that for which its threads waited while others had the cores.
+	Starved  float64
 	DemandAt time.Time
 }
 
@@ -48,7 +50,7 @@ func (s *Sandbox) Activity() Activity {
 	a.LastRan = s.rt.began.Add(time.Duration(s.reading.lastRan.Load()))
 	a.Hindered = time.Duration(s.reading.hindered.Load())
 	if demand := s.reading.demand.Load(); demand != nil {
-		a.Demand = demand.cores
+		a.Demand, a.Starved = demand.cores, demand.starved
 		a.DemandAt = demand.at
 	}
 	if s.run != nil {

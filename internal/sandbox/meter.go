@@ -45,8 +45,8 @@ type reading struct {
 
 // A demand is how many cores a sandbox wanted at a look.
 type demand struct {
-	cores float64
-	at    time.Time
+	cores, starved float64
+	at             time.Time
 }
 
 // waiters counts the threads of all sandboxes that wait for each part.
@@ -137,7 +137,7 @@ func (g *reading) measure(status *health.Status, all waiters) (used time.Duratio
 
 	verdict := stall.Judge(look, conditions)
 	if s.stalls.Charging() {
-		g.demand.Store(&demand{look.Demand(conditions), now})
+		g.demand.Store(&demand{look.Demand(conditions), look.Starved(), now})
 	}
 	var waiting []command.Thread
 	if (verdict.Fault || verdict.Late > 0) && r != nil && !look.Restoring && !r.jail.Frozen() { // frozen threads may only seem to wait

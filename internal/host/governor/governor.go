@@ -130,6 +130,15 @@ func New(config Config) *Governor {
 	if lab.On("e") {
 		g.settings.ExpressShare = 2
 	}
+	if lab.On("a") {
+		g.settings.Follow = 1.5
+	}
+	if lab.On("A") {
+		g.settings.Follow = 2.5
+	}
+	if lab.On("h") {
+		g.settings.MaxHeadStart = 24 * time.Second
+	}
 	g.policy = policy.New(g.settings)
 	g.disk = &diskAccount{governor: g}
 	return g
@@ -311,6 +320,8 @@ func (l *loop) step() {
 	l.mu.Unlock()
 
 	l.recorder.record(sample)
+	r, m := plan.Readings, sample.Memory
+	lab.Note("starved %.2f open %.0f recent %.0f express %.0f waiting %d used %.2f private %d shared %d services %d unwritten %d evicted %d", r.Starved, r.Open, r.Recent, r.Express, waiting, r.Used, m.Private>>20, m.SharedInUse>>20, m.Services>>20, m.Unwritten>>20, m.SharedEvicted>>20)
 	l.watch = plan.Watch
 	l.carryOut(plan, members)
 	l.watchFreeze()

@@ -231,7 +231,7 @@ func (l *loop) sampleActivity(m *member) {
 	s.InCall = activity.InCall
 	s.Hindered = activity.Hindered
 	s.Commands = m.Stalls().Commands()
-	s.Demand = activity.Demand
+	s.Demand, s.Starved = activity.Demand, activity.Starved
 	s.DemandAt = activity.DemandAt.Sub(l.began)
 	s.LastCall = activity.LastCall.Sub(l.began)
 	s.Offloaded = m.OffloadedBytes()

@@ -105,6 +105,8 @@ type queue struct {
 	// slots is what commands have of those, and starting counts the sandboxes that have been granted and do not run yet.
 	slots    slotUse
 	starting int
+	// starved is for openSlots.
+	starved float64
 	// protected is the memory of the sandboxes whose turn it is, as they are expected to hold it.
 	protected uint64
 	// lastTurn is when a turn was last given.

@@ -40,5 +40,5 @@ func (st *step) givingWay() map[ID]bool {
 
 // coresAreBusy leaves a quarter of the cores for the host's own work. A sandbox that is alone has nobody to give way to.
 func (p *Policy) coresAreBusy() bool {
-	return p.queue.slots.first > max(0.75*float64(p.sample.Cores), 1)
+	return p.queue.slots.first > max(0.75*min(float64(p.sample.Cores), p.openSlots()), 1)
 }

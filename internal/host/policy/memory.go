@@ -149,6 +149,7 @@ func (p *Policy) readings() Readings {
 		WorkingSet: float64(p.workingSet()) / limit,
 		Pinned:     float64(p.pinned()) / float64(p.memory.capacity),
 		Stall:      p.memory.stall,
+		Starved:    p.queue.starved, Open: p.openSlots(), Recent: p.queue.slots.recent, Express: p.queue.slots.express,
 	}
 }
 

@@ -139,6 +139,7 @@ type Watch struct {
 // Readings are the host's memory on the policy's scale, and the share of recent time that it was stalled for memory.
 type Readings struct {
 	Used, WorkingSet, Pinned, Stall float64
+	Starved, Open, Recent, Express  float64
 }
 
 // Step decides what to do about a new sample, which it keeps until the next.
@@ -147,6 +148,7 @@ func (p *Policy) Step(sample Sample) Plan {
 	p.sample = sample
 	p.remember()
 	p.settle()
+	p.noteStarved(sample.Now - previous.Now)
 	p.readMemory(previous)
 	p.allowCommands()
 

@@ -98,6 +98,8 @@ type Sandbox struct {
 	Commands int
 	Demand   float64
 	DemandAt time.Duration
+	// Starved is the share of Demand for which its threads waited while others had the cores.
+	Starved float64
 	// ManyThreads says that it has over half of the threads that it may have.
 	ManyThreads bool
 	// Weight is its share of the CPU. The usual one is 100.

@@ -76,7 +76,7 @@ type Settings struct {
 	LongestHold time.Duration
 
 	// A host has SlotsPerCore slots for each core, and at least MinSlots: a command counts in full until it has been measured.
-	SlotsPerCore, MinSlots float64
+	SlotsPerCore, MinSlots, Follow float64
 	// It has ExpressShare as many again, for sandboxes whose commands have lately used no more than QuickCPU each.
 	ExpressShare float64
 	QuickCPU     time.Duration

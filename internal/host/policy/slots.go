@@ -47,6 +47,29 @@ func (p *Policy) slots() float64 {
 	return max(float64(p.sample.Cores)*p.settings.SlotsPerCore, p.settings.MinSlots)
 }
 
+// openSlots is how many of those it fills.
+func (p *Policy) openSlots() float64 {
+	if p.settings.Follow == 0 {
+		return p.slots()
+	}
+	fed := 1 - p.queue.starved
+	return max(float64(p.sample.Cores)*p.settings.Follow*fed*fed, p.settings.MinSlots)
+}
+
+// noteStarved follows the share of their time that recent commands spend waiting for a core.
+func (p *Policy) noteStarved(elapsed time.Duration) {
+	const window = 300 * time.Millisecond
+	starved, all := 0.0, 1.0
+	for i := range p.sample.Sandboxes {
+		s := &p.sample.Sandboxes[i]
+		if use := p.history[s.ID].slots.use; use.recent+use.express > 0 && s.Priority < Background && p.sample.Now-s.DemandAt < window {
+			starved, all = starved+min(s.Demand, 1)*s.Starved, all+min(s.Demand, 1)
+		}
+	}
+	kept := fade(elapsed, window)
+	p.queue.starved = kept*p.queue.starved + (1-kept)*starved/all
+}
+
 // expressIsFree gives a sandbox one express slot at most. Once others have waited for long, it must have shown that it is quick.
 func (p *Policy) expressIsFree(now time.Duration, r *request) bool {
 	if r.Bounded || p.queue.slots.express+1 > p.settings.ExpressShare*p.slots() {
@@ -57,7 +80,7 @@ func (p *Policy) expressIsFree(now time.Duration, r *request) bool {
 }
 
 func (p *Policy) slotIsFree(r *request) bool {
-	use, slots := p.queue.slots, p.slots()
+	use, slots := p.queue.slots, p.openSlots()
 	h := &p.historyOf(r.Sandbox).slots
 	// A sandbox that has the raised weight already takes no more from the others, and its commands may wait for each other.
 	if r.Bounded && !slices.ContainsFunc(h.holders, func(other *request) bool { return other.Bounded }) &&

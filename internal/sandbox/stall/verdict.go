@@ -87,6 +87,9 @@ func (l Look) Demand(c Conditions) float64 {
 	return wanted + float64(l.Waiting())/2
 }
 
+// Starved returns the share of its threads' wish for cores that they spent waiting while others had those.
+func (l Look) Starved() float64 { return float64(l.Delayed) / float64(max(l.Used+l.Delayed, 1)) }
+
 // An Outage is a part of the host, or the store, that does not answer. No sandbox can bring one about. The zero value is none.
 type Outage struct {
 	Since  time.Time
