@@ -48,7 +48,7 @@ dt = c1[0] - c0[0]
 print(f"[{variant}] busy {(c1[1]-c0[1])/dt:.1f} stolen {(c1[2]-c0[2])/dt:.1f}; run/wait", *(f"{r} {v[0]/1e9/dt:.1f}/{v[1]/1e9/dt:.1f}" for r, v in sorted(roles.items())))
 notes = [[dict(zip(w[::2], map(float, w[1::2]))) for l in open(f) if len(w := l.split()) > 22 and c0[0] < float(w[1]) < c1[0]] for f in glob.glob(flag + "-notes*")]
 if notes := max(notes, key=lambda n: sum(r["private"] for r in n), default=[]):
-    print(*(f"{k[:4]} {statistics.mean(r[k] for r in notes):.2g}" for k in ("starved", "open", "recent", "express", "waiting", "used")))
+    print(*(f"{k[:4]} {statistics.mean(r[k] for r in notes):.2g}" for k in ("starved", "open", "recent", "express", "waiting", "used")), *(f"{k[:4]} {statistics.mean(r[k] for r in notes):.0f}" for k in ("private", "shared", "services", "unwritten")))
 def lines(text, message):
     return [{k: float(v) for k, v in re.findall(r"(\w+)=([\d.e+]+)(?= |$)", l)} for l in re.findall(rf"DEBUG {message} (.*)", text)]
 before = before[before.find("INFO forking"):]

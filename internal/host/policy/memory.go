@@ -2,6 +2,7 @@ package policy
 
 import (
 	"cmp"
+	"github.com/forkyard/forkyard/internal/lab"
 	"slices"
 	"time"
 )
@@ -305,6 +306,9 @@ func (st *step) evict(s *Sandbox, park Verb) bool {
 // begins well before memory is short.
 func (st *step) offload() {
 	why, need := WorkingSet, less(st.workingSet(), st.ofLimit(Low))
+	if lab.On("m") {
+		need = less(st.workingSet(), st.ofLimit(High))
+	}
 	if over := less(st.sample.Memory.Used, st.ofLimit(Critical)); over > need {
 		why, need = UsedMemory, over
 	}
