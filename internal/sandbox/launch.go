@@ -74,6 +74,7 @@ func (l *launcher) launch(ctx context.Context, image *process.Image, options pro
 		return err
 	}
 	defer j.KeepThawed()()
+	defer j.Started()
 	if !s.trial {
 		j.Cgroup().KeepOpen()
 	}

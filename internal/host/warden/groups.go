@@ -68,6 +68,9 @@ func makeGroups(own *cgroup.Group, name string, config Config) (g *groups, err e
 	if lab.On("w") {
 		_ = g.whole.SetCPUWeight(100 * uint64(runtime.NumCPU()))
 	}
+	if lab.On("v") {
+		_ = g.whole.SetCPUWeight(100 * uint64(runtime.NumCPU()) / 5)
+	}
 	if lab.On("W") {
 		_ = g.services.SetCPUWeight(3000)
 	}

@@ -6,6 +6,7 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
+	"github.com/forkyard/forkyard/internal/lab"
 	"log/slog"
 	"os"
 	"runtime"
@@ -523,3 +524,12 @@ func (f *Factory) Close() error {
 
 // ReclaimNames frees the kernel's records of files that closed jails have left.
 func (f *Factory) ReclaimNames() { f.spares.ReclaimNames() }
+
+func init() {
+	if lab.On("o") || lab.On("f") {
+		setUpWeight = usualWeight
+	}
+	if lab.On("o") {
+		poolFillers = 2
+	}
+}

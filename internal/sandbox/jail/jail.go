@@ -5,8 +5,10 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"github.com/forkyard/forkyard/internal/lab"
 	"log/slog"
 	"os"
+	"runtime"
 	"slices"
 	"strconv"
 	"sync"
@@ -143,6 +145,12 @@ func (j *Jail) furnish(ctx context.Context, opts Options) error {
 	if err := setUp(ctx, opts); err != nil {
 		return err
 	}
+	if lab.On("r") {
+		j.changeFreezer(func(s *freezer) {
+			s.weight, s.starting, s.appliedFactor = opts.CPUWeight, true, uint64(runtime.NumCPU())
+		})
+		return nil
+	}
 	j.changeFreezer(func(s *freezer) { s.weight = opts.CPUWeight })
 	return j.changeWeight(setUpWeight, cmp.Or(opts.CPUWeight, usualWeight))
 }
@@ -270,7 +278,10 @@ func (j *Jail) kill() {
 		c.control.onExit = nil
 		c.control.mu.Unlock()
 	}
-	j.changeFreezer(func(s *freezer) { s.wrap, s.keptThawed, s.spared = nil, s.keptThawed+1, s.spared+1 }) // for good
+	j.changeFreezer(func(s *freezer) {
+		s.wrap, s.keptThawed, s.spared = nil, s.keptThawed+1, s.spared+1
+		s.starting = lab.On("r")
+	}) // for good
 	if j.network != nil {
 		j.network.Doom()
 	}

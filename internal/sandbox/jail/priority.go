@@ -60,6 +60,8 @@ func (j *Jail) Priority() Priority { return Priority(j.freezer.priority.Load()) 
 // weightFactor returns zero unless the jail's weight is to be raised.
 func (j *Jail) weightFactor() uint64 {
 	switch priority := j.Priority(); {
+	case j.freezer.starting:
+		return uint64(runtime.NumCPU())
 	case !j.freezer.raise.Load() || priority == Throttled:
 		return 0
 	case priority == Background:
@@ -154,3 +156,6 @@ func (f *Factory) SetCPULimit(cores float64) error {
 	q.all = cores
 	return errors.Join(errs...)
 }
+
+// Started ends the raised weight.
+func (j *Jail) Started() { j.changeFreezer(func(s *freezer) { s.starting = false }) }
