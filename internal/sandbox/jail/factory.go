@@ -8,7 +8,6 @@ import (
 	"fmt"
 	"log/slog"
 	"os"
-	"runtime"
 	"slices"
 	"strconv"
 	"strings"
@@ -79,12 +78,8 @@ var victimScore = sync.OnceValue(func() string {
 	return strconv.Itoa(min(max(own, 0)+500, 1000))
 })
 
-// poolFillers is low so that refilling takes little from the sandboxes just started. Yet it must keep up with them, or each builds its own jail.
-var poolFillers = max(2, runtime.NumCPU()/4)
-
-// An init that sets its jail up takes locks that the whole machine shares: those of network devices, mounts and sysfs. With the usual weight
-// it would hold them while it waits for a core, and all starts and calls would queue behind it. See journal/tails-of-a-full-host.md.
-var setUpWeight = usualWeight * uint64(runtime.NumCPU())
+// poolFillers is low so that refilling takes little from the sandboxes just started.
+const poolFillers = 2
 
 // NewFactory starts the zygote and begins to fill the pool.
 func NewFactory(ctx context.Context, cfg Config) (_ *Factory, err error) {
@@ -349,9 +344,6 @@ func (f *Factory) build(ctx context.Context, owner *Owner) (_ *Jail, err error) 
 		}
 	}()
 	if j.group, err = f.spares.Child(f.group, strconv.FormatUint(f.serial.Add(1), 10)); err != nil {
-		return nil, err
-	}
-	if err := j.changeWeight(usualWeight, setUpWeight); err != nil {
 		return nil, err
 	}
 	if err := f.makeInit(ctx, j); err != nil {

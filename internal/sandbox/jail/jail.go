@@ -139,18 +139,17 @@ func (j *Jail) furnish(ctx context.Context, opts Options) error {
 	if opts.Processes != 0 {
 		errs = append(errs, j.group.SetProcesses(opts.Processes+1+uint64(len(opts.Containers)))) // and the inits
 	}
+	if opts.CPUWeight != 0 && opts.CPUWeight != 100 {
+		errs = append(errs, j.group.SetCPUWeight(opts.CPUWeight))
+		j.changeFreezer(func(s *freezer) { s.weight = opts.CPUWeight })
+	}
 	if err := errors.Join(errs...); err != nil {
 		return err
 	}
-	setUp := j.moveIn
 	if len(opts.Containers) > 0 {
-		setUp = j.hold
+		return j.hold(ctx, opts)
 	}
-	if err := setUp(ctx, opts); err != nil {
-		return err
-	}
-	j.changeFreezer(func(s *freezer) { s.weight = opts.CPUWeight })
-	return j.changeWeight(setUpWeight, cmp.Or(opts.CPUWeight, usualWeight))
+	return j.moveIn(ctx, opts)
 }
 
 // moveIn gives a jail in which programs are to run its clocks and its files.

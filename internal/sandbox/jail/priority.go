@@ -27,7 +27,7 @@ const (
 	unsettled Priority = -1
 )
 
-const usualWeight, loweredShare, throttledCores = 100, 10, 0.02
+const loweredShare, throttledCores = 10, 0.02
 
 // RaiseWeight multiplies a jail's weight by raisedWeight, which takes the usual one to the highest that the kernel has.
 // For a long job the factor is at most raisedWeightPerCore times the host's cores. The kernel spreads a weight over the cores
@@ -68,14 +68,6 @@ func (j *Jail) weightFactor() uint64 {
 	return raisedWeight
 }
 
-// changeWeight is for a jail that has no programs yet.
-func (j *Jail) changeWeight(from, to uint64) error {
-	if from == to {
-		return nil
-	}
-	return j.group.SetCPUWeight(to)
-}
-
 // After a failure the next change tries again.
 func (j *Jail) applyPriorityLocked() {
 	s := j.freezer
@@ -94,7 +86,7 @@ func (j *Jail) applyPriorityLocked() {
 	if priority == Throttled && QuotasAreSafe() {
 		cores = throttledCores
 	}
-	weight := cmp.Or(s.weight, usualWeight) * cmp.Or(factor, 1)
+	weight := cmp.Or(s.weight, 100) * cmp.Or(factor, 1)
 	if priority == Lowered {
 		weight /= loweredShare
 	}
