@@ -47,10 +47,22 @@ accepts and ignores.
 The cause was not proved. The guard set its quota before it froze anything, and counted its sleep from after that. At that load, setting a quota took 14 ms at p99 and 30 at worst, in 240 tries, of the 50 that the guard allows for.
 It now freezes first, and counts its sleep from the reading. A guard that gets no core for longer than 50 ms is late all the same.
 
-**That is open, as MEM-15.** Seven programs that each fill 96 MiB took a ceiling of 512 MiB to its freeze in a quarter of a second. With the daemon stopped once for 300 ms on the way, they reached 658 to 703 MiB, in 6 runs of 6.
-The guard's loop also has two waits of its own: evicting a base waits for its readers, and it restores the priority of each sandbox that it had frozen before it freezes the next. We do not know which of these CI met.
-A prototype (fe00b686) took both out of the loop, and let the quota allow for 400 ms during the 3 s after memory had quickly grown by a quarter of the ceiling. The same runs then reached 472 to 513 MiB.
-It was not taken, as the fault tests had not run on it, and the rounds of `TestAnOverfullHostMakesProgress` took 99 s in place of 76, though at a higher load.
+**That is MEM-15, and it is now narrower.** Seven programs that each fill 96 MiB take a ceiling of 512 MiB to its freeze in a quarter of a second. We stopped the daemon once for 300 ms on the way, on five cores, one run each:
+
+| Stopped at, MiB | 100 | 200 | 300 | 380 | 440 | Never |
+|---|---|---|---|---|---|---|
+| The most that they reached, with the usual quota | 704 | 703 | 704 | 682 | 704 | 492, in 0.24 s |
+| With the quota for a surge (`sandbox/surge.go`) | **704** | 499 | 495 | 497 | 508 | 495, in 1.3 s |
+
+Once memory has grown by a quarter of the ceiling within 2 s, and less than 512 MiB of room is left, the quota allows for 400 ms in place of 50. So quick growth on a small host takes a second longer.
+A guard that is stopped before it has seen the surge is still late. Two waits have also left the guard's loop: evicting a base, which waits for its readers, and restoring the priority of each sandbox that it had frozen.
+We do not know which of the three CI met.
+
+| Not taken | Why |
+|---|---|
+| The long allowance at all times | A host of 1 GiB would have half a core. A host that stays full took 185 s for the rounds of `TestAnOverfullHostMakesProgress`, in place of 76. |
+| Keeping the low quota for 3 s after a surge (fe00b686) | The runs above did not need it. |
+| A quota with a period of a second, which the guard refills every 25 ms, so that sandboxes stop by themselves when it is away | Not built. It would close the gap with no slowdown. But by the kernel's source each refill walks all the machine's groups under one lock, and forgives each core what it has overdrawn, up to 4 ms. That is as much as the whole allowance near the freeze. |
 
 ## A wrong turn
 The test first read `/dev/zero`, and still failed under 3, with no charge having failed. Freezing looks like a signal to a

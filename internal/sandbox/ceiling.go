@@ -54,6 +54,7 @@ type guard struct {
 	// endStalls end the reports of this freeze to running commands.
 	endStalls []func()
 	cores     float64 // zero for all
+	surge     surge
 }
 
 // guardCeiling reads one total for the whole host, the more often the less room is left.
@@ -62,6 +63,14 @@ func (rt *Runtime) guardCeiling(ctx context.Context) {
 	g := &guard{rt: rt}
 	defer g.setCores(math.Inf(1))
 	defer g.step(0, ceiling)
+	// An eviction waits for its base's readers, which the guard must not.
+	relieve := make(chan struct{}, 1)
+	defer close(relieve)
+	rt.work.Go(func() {
+		for range relieve {
+			rt.pager.Relieve()
+		}
+	})
 	for timer := time.NewTimer(0); ; {
 		select {
 		case <-timer.C:
@@ -74,10 +83,15 @@ func (rt *Runtime) guardCeiling(ctx context.Context) {
 		capacity := rt.memoryCapacity()
 		rt.private.Store(memory.Private)
 		rt.allowReadAhead(memory.Private, copied)
-		// The freeze comes first. A quota is set under a lock for the whole machine, and an eviction waits for its base's readers.
+		// The freeze comes first. A quota is set under a lock for the whole machine.
 		g.step(memory.Private, capacity)
-		g.setCores((float64(Stretched(ceiling)) - float64(memory.Private)) / coreFillRate / lateness.Seconds())
-		rt.pager.Relieve()
+		g.setCores(g.surge.cores(time.Now(), memory.Private, Stretched(ceiling)))
+		if rt.sharedShortage() > 0 {
+			select {
+			case relieve <- struct{}{}:
+			default:
+			}
+		}
 		// Look again before half the room can be gone, counted from the reading.
 		room := float64(min(capacity, Stretched(capacity)-min(rt.SharedBytes(), capacity))) - float64(memory.Private)
 		seconds := room / 2 / coreFillRate / cmp.Or(g.cores, float64(runtime.NumCPU()))
@@ -119,7 +133,7 @@ func (g *guard) step(private, capacity uint64) {
 		for _, end := range slices.Backward(g.endStalls) { // the host's first, or it would be in force for those to blame
 			end()
 		}
-		*g = guard{rt: g.rt, cores: g.cores}
+		*g = guard{rt: g.rt, cores: g.cores, surge: g.surge}
 	case !frozen:
 		g.report(private)
 	default:

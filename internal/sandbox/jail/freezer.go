@@ -33,14 +33,17 @@ type freezer struct {
 }
 
 // Freeze freezes the jail's processes, or lets them go. Calls on the jail still work.
-// It never waits for a thaw, which takes a while: there may be other jails to freeze.
+// It never waits for a thaw or a change of priority, which take a while: there may be other jails to freeze.
 func (j *Jail) Freeze(on bool) {
 	s := j.freezer
 	changed := s.wanted.Swap(on) != on
 	if on && s.mu.TryLock() {
-		defer s.mu.Unlock()
-		j.applyFreezerLocked()
-	} else if changed {
+		was := s.frozen
+		j.freezeOrThawLocked()
+		changed = s.frozen != was && j.Priority() != Normal
+		s.mu.Unlock()
+	}
+	if changed {
 		go j.changeFreezer(func(*freezer) {})
 	}
 }
@@ -112,9 +115,13 @@ func (j *Jail) changeFreezer(change func(*freezer)) {
 
 // After a failure the next change tries again.
 func (j *Jail) applyFreezerLocked() {
-	s := j.freezer
 	j.applyPriorityLocked()
-	defer j.applyPriorityLocked()
+	j.freezeOrThawLocked()
+	j.applyPriorityLocked()
+}
+
+func (j *Jail) freezeOrThawLocked() {
+	s := j.freezer
 	thaw := func() { s.frozen = j.group.Thaw() != nil }
 	fenced := s.fences > 0 && s.wrap != nil // without one it has no programs yet, or has been killed
 	switch freeze := fenced || (s.wanted.Load() || s.held) && s.keptThawed == 0; {
