@@ -159,7 +159,7 @@ An *independent* check or review is one by a model that had not written what it 
 - [A cluster's level](cluster-level.md), and [the saves of earlier builds](earlier-saves.md)
 - [CI in lanes](ci-lanes.md); [budgets of counts and of shape](budgets.md); [an independent check of these cures](runs/check-of-the-cures.md)
 - [One account of lost time, and a bound on it](max-lost.md)
-- [Quick calls pass the queue, and slow ones give way](who-gives-way.md); [a rollout's snapshot and fork](staged-snapshots.md); [a resume fetches own pages](warm-resume.md); [killing a jail patched the kernel](freezer-patching.md)
+- [Quick calls pass the queue, and slow ones give way](who-gives-way.md); [the tails of a full host](tails-of-a-full-host.md); [a rollout's snapshot and fork](staged-snapshots.md); [a resume fetches own pages](warm-resume.md); [killing a jail patched the kernel](freezer-patching.md)
 - [What the fixes since 0.2.0 cost the main job](runs/cost-of-c8c979a7.md)
 - [Which known issues are limits, and which are still bugs](limits-or-bugs.md)
 - [Programs' own timers](own-timers.md); [a check of the changes after those](runs/check-of-the-growth.md)

@@ -65,7 +65,8 @@ func (h *Host) Start(ctx context.Context, req *api.StartRequest) (*api.HostOutco
 	defer h.governor.Release(req.Reservation)
 	ctx = phase.Begin(ctx)
 	var refusal error
-	if absent := h.absent(req.Ids); len(absent) > 0 && !h.governor.Holds(req.Reservation) {
+	waited, held := h.governor.Holds(req.Reservation)
+	if absent := h.absent(req.Ids); len(absent) > 0 && !held {
 		// It is a retry, or late. The room that an earlier try still holds comes back within the wait.
 		var again string
 		reserved := phase.Enter(ctx, phase.Queue)
@@ -88,6 +89,9 @@ func (h *Host) Start(ctx context.Context, req *api.StartRequest) (*api.HostOutco
 			err := h.startOrHandBackLocked(ctx, fit, b)
 			if req.OrFilesOnly && b.cannotRestore(err) {
 				err = h.salvageLocked(ctx, b, err)
+			}
+			if in := b.live.Load(); in != nil {
+				h.governor.NoteWait(in.Sandbox, waited)
 			}
 			return err
 		}), nil
@@ -220,7 +224,7 @@ func (h *Host) resume(ctx context.Context, req *api.HostBatch, admitted map[stri
 				}
 			}
 			if err == nil {
-				h.governor.NoteResume(b.live.Load().Sandbox, req.Waited.AsDuration())
+				h.governor.NoteWait(b.live.Load().Sandbox, req.Waited.AsDuration())
 				err = b.live.Load().Wake(ctx)
 			}
 			if req.OrFilesOnly && b.cannotRestore(err) {

@@ -146,10 +146,10 @@ type Governor interface {
 	Displacements() <-chan governor.Displacement
 	Drain(context.Context) error
 	ExpectWork(work, most float64) (busy float64, ok bool)
-	Holds(id string) bool
+	Holds(id string) (waited time.Duration, ok bool)
 	KeepResident(*sandbox.Sandbox) (done func())
 	Load() governor.Load
-	NoteResume(s *sandbox.Sandbox, waited time.Duration)
+	NoteWait(s *sandbox.Sandbox, waited time.Duration)
 	Paused()
 	Refresh(context.Context)
 	Release(id string)

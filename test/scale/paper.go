@@ -166,9 +166,9 @@ func (paperGovernor) DiskIsShort(uint64) bool                              { ret
 func (paperGovernor) Displacements() <-chan governor.Displacement          { return nil }
 func (paperGovernor) Drain(context.Context) error                          { return nil }
 func (paperGovernor) ExpectWork(_, _ float64) (float64, bool)              { return 1, true }
-func (paperGovernor) Holds(string) bool                                    { return true }
+func (paperGovernor) Holds(string) (time.Duration, bool)                   { return 0, true }
 func (paperGovernor) KeepResident(*sandbox.Sandbox) func()                 { return func() {} }
-func (paperGovernor) NoteResume(*sandbox.Sandbox, time.Duration)           {}
+func (paperGovernor) NoteWait(*sandbox.Sandbox, time.Duration)             {}
 func (paperGovernor) Paused()                                              {}
 func (paperGovernor) Refresh(context.Context)                              {}
 func (paperGovernor) Release(string)                                       {}

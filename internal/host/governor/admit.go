@@ -171,8 +171,8 @@ func (g *Governor) AdmitCommand(ctx context.Context, s *sandbox.Sandbox, req *ap
 	return func() { g.finish(w) }, nil
 }
 
-// NoteResume lets a sandbox's first command keep the place in the queue of a resume that had waited that long.
-func (g *Governor) NoteResume(s *sandbox.Sandbox, waited time.Duration) {
+// NoteWait lets a sandbox's commands keep the place in the queue of the fork or resume that has brought it, which had waited that long.
+func (g *Governor) NoteWait(s *sandbox.Sandbox, waited time.Duration) {
 	g.member(s).waited.Store(int64(waited))
 }
 
@@ -255,11 +255,11 @@ func (g *Governor) Reserve(ctx context.Context, request policy.Request, patience
 	if !draining {
 		lapse := time.AfterFunc(api.ReservationLife, func() { g.Release(id) })
 		g.starting.Add(int64(request.Count))
-		g.reservations[id] = func() {
+		g.reservations[id] = reservation{waited: time.Since(w.since), end: func() {
 			lapse.Stop()
 			g.starting.Add(-int64(request.Count))
 			g.finish(w)
-		}
+		}}
 	}
 	g.mu.Unlock()
 	if draining {
@@ -269,21 +269,28 @@ func (g *Governor) Reserve(ctx context.Context, request policy.Request, patience
 	return id, nil
 }
 
-// Holds reports whether a reservation has been granted, and has not ended or lapsed.
-func (g *Governor) Holds(id string) bool {
+// A reservation is room that has been granted.
+type reservation struct {
+	waited time.Duration
+	end    func()
+}
+
+// Holds reports whether a reservation has been granted, and has not ended or lapsed. It also returns how long its caller had waited.
+func (g *Governor) Holds(id string) (waited time.Duration, ok bool) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	return g.reservations[id] != nil
+	r, ok := g.reservations[id]
+	return r.waited, ok
 }
 
 // Release ends a reservation. What it has started shows in the next sample.
 func (g *Governor) Release(id string) {
 	g.mu.Lock()
-	end := g.reservations[id]
+	r, ok := g.reservations[id]
 	delete(g.reservations, id)
 	g.mu.Unlock()
-	if end != nil {
-		end()
+	if ok {
+		r.end()
 	}
 }
 

@@ -92,8 +92,8 @@ type Governor struct {
 	ordered []*member
 	lastID  policy.ID
 	waiters map[policy.Ticket]*waiter
-	// reservations ends each reservation that has been granted, by its id.
-	reservations map[string]func()
+	// reservations are by their ids.
+	reservations map[string]reservation
 	// draining is closed once the host takes no more sandboxes.
 	draining chan struct{}
 	// displaced has the sandboxes that were lately moved to storage, by name.
@@ -121,7 +121,7 @@ func New(config Config) *Governor {
 		refreshes:     make(chan chan struct{}),
 		members:       map[*sandbox.Sandbox]*member{},
 		waiters:       map[policy.Ticket]*waiter{},
-		reservations:  map[string]func(){},
+		reservations:  map[string]reservation{},
 		displaced:     map[string]displaced{},
 		draining:      make(chan struct{}),
 	}

@@ -44,7 +44,7 @@ type member struct {
 	name, family string
 	// waitingSince is as displaced has it, for its first command.
 	waitingSince time.Time
-	// waited is how long the resume that brought it here had waited, in nanoseconds. That counts for its first command too.
+	// waited is how long the fork or resume that brought it here had waited, in nanoseconds. That counts for its commands too.
 	waited atomic.Int64
 
 	// queued counts the calls that wait to begin. commanded says that it has had a command.

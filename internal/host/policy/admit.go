@@ -74,8 +74,6 @@ type request struct {
 	pledge                         pledge
 	// A Command counts as using a core until its sandbox has been measured, or at most until unmeasuredUntil, which is then zero.
 	unmeasuredUntil time.Duration
-	// metOffloads says that a Command has had to wait for those.
-	metOffloads bool
 	// long says that a Command has run for long enough to be no longer recent.
 	long bool
 	// express says that a Command has one of the slots that are kept for quick ones.
@@ -127,12 +125,11 @@ func (p *Policy) Ask(now time.Duration, asked Request) (ticket Ticket, granted [
 	q := &p.queue
 	q.lastTicket++
 	r := &request{Request: asked, ticket: q.lastTicket, askedAt: now, since: now - asked.Waited}
-	if r.Spent > 0 {
-		p.historyOf(r.Sandbox).spent += r.Spent
-	}
 	switch r.Kind {
 	case Command:
-		r.since -= p.headStart(p.historyOf(r.Sandbox))
+		h := p.historyOf(r.Sandbox)
+		r.since -= min(h.spent+r.Spent, p.settings.MaxHeadStart)
+		h.spent += r.Spent + r.Waited
 		p.noteGap(r.Gap)
 		p.joinFamily(now, r)
 	case Resume, Branch, Group:
@@ -154,9 +151,6 @@ func (p *Policy) Finish(now time.Duration, ticket Ticket) (granted []Ticket) {
 	case r.Kind == Command:
 		h := p.historyOf(r.Sandbox)
 		h.spent += now - r.askedAt
-		if r.metOffloads {
-			h.forOffloads += r.grantedAt - r.askedAt
-		}
 		h.commands = max(h.commands-1, 0)
 		h.turn.active = h.turn.active && h.commands > 0
 		p.endGrowth(now, h)

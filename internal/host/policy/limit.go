@@ -48,7 +48,6 @@ func (p *Policy) waitsForOffloads(now time.Duration, r *request) bool {
 		if r.express = p.passesOffloads(now, r); r.express {
 			return false
 		}
-		r.metOffloads = true
 		return true
 	}
 	state.allowed--
@@ -61,13 +60,6 @@ func (p *Policy) waitsForOffloads(now time.Duration, r *request) bool {
 func (p *Policy) passesOffloads(now time.Duration, r *request) bool {
 	const many = 8
 	return p.sample.Memory.Used < p.ofLimit(Emergency) && p.expressIsFree(now, r) && (r.Gap == 0 || p.historyOf(r.Sandbox).cpu.commands >= many)
-}
-
-// headStart is how much earlier a sandbox's command counts as having come. A slow disk can hold every command for seconds. If all
-// were then served in order, a sandbox with many calls would wait many times as long as the others, and its group with it.
-func (p *Policy) headStart(h *history) time.Duration {
-	const mostForOffloads = 3
-	return min(h.spent, p.settings.MaxHeadStart+min(h.forOffloads, mostForOffloads*p.settings.MaxHeadStart))
 }
 
 // namesAreWorthDropping takes what an offload would leave of a sandbox for a sign of how many it has.

@@ -70,8 +70,8 @@ type history struct {
 	hindered time.Duration
 	// commands counts those that are under way.
 	commands int
-	// spent is how long its commands have taken in all, waiting included. forOffloads is the part in which they waited for those.
-	spent, forOffloads time.Duration
+	// spent is how long its commands have taken in all, with their waits and that for its start.
+	spent time.Duration
 }
 
 type runHistory struct {

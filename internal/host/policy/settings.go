@@ -92,7 +92,8 @@ type Settings struct {
 	// ReplayShare is the share of the cores that replayed commands may have beside others.
 	ReplayShare float64
 	// A group waits for its slowest rollout. So a command queues as if it had come earlier by the time that its
-	// sandbox's commands have taken so far, up to MaxHeadStart. Waits for offloads count for up to three times as much again.
+	// sandbox's commands have taken so far, up to MaxHeadStart. Rollouts that have passed that are served as they come,
+	// and those with most calls then lose most. See journal/who-gives-way.md.
 	MaxHeadStart time.Duration
 
 	// A sandbox of the usual weight that has used more CPU time than CPUBurst, fading over CPUWindow, gives way to others.
@@ -150,7 +151,7 @@ func Defaults() Settings {
 		StartTime:    100 * time.Millisecond,
 		ReplayShare:  0.25,
 		StartSlack:   500 * time.Millisecond,
-		MaxHeadStart: 6 * time.Second,
+		MaxHeadStart: 24 * time.Second,
 
 		ExpressShare:  0.5,
 		QuickCPU:      25 * time.Millisecond,
