@@ -47,15 +47,17 @@ accepts and ignores.
 The cause was not proved. The guard set its quota before it froze anything, and counted its sleep from after that. At that load, setting a quota took 14 ms at p99 and 30 at worst, in 240 tries, of the 50 that the guard allows for.
 It now freezes first, and counts its sleep from the reading. A guard that gets no core for longer than 50 ms is late all the same.
 
-**That is MEM-15, and it is now narrower.** Seven programs that each fill 96 MiB take a ceiling of 512 MiB to its freeze in a quarter of a second. We stopped the daemon once for 300 ms on the way, on five cores, one run each:
+**That is MEM-15, and it is open.** Seven programs that each fill 96 MiB take a ceiling of 512 MiB to its freeze in a quarter of a second. We stopped the daemon once for 300 ms on the way, on five cores, one run each:
 
 | Stopped at, MiB | 100 | 200 | 300 | 380 | 440 | Never |
 |---|---|---|---|---|---|---|
 | The most that they reached, with the usual quota | 704 | 703 | 704 | 682 | 704 | 492, in 0.24 s |
-| With the quota for a surge (`sandbox/surge.go`) | **704** | 499 | 495 | 497 | 508 | 495, in 1.3 s |
+| With a quota for a surge | **704** | 499 | 495 | 497 | 508 | 495, in 1.3 s |
 
-Once memory has grown by a quarter of the ceiling within 2 s, and less than 512 MiB of room is left, the quota allows for 400 ms in place of 50. So quick growth on a small host takes a second longer.
-A guard that is stopped before it has seen the surge is still late. Two waits have also left the guard's loop: evicting a base, which waits for its readers, and restoring the priority of each sandbox that it had frozen.
+Once memory had grown by a quarter of the ceiling within 2 s, and less than 512 MiB of room was left, that quota allowed for 400 ms in place of 50. It passed `TestAdmission`, `TestOutagesThatLoseNothing` and `TestAnOverfullHostMakesProgress`, once each.
+**It was taken out again** (the commit "sandbox: take out the quota for a surge"). It adds four thresholds, makes quick growth on a small host a second slower, and still fails if the guard stops before it has seen the surge.
+
+Two waits have left the guard's loop: evicting a base, which waits for its readers, and restoring the priority of each sandbox that it had frozen.
 We do not know which of the three CI met.
 
 | Not taken | Why |

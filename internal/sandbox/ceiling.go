@@ -54,7 +54,6 @@ type guard struct {
 	// endStalls end the reports of this freeze to running commands.
 	endStalls []func()
 	cores     float64 // zero for all
-	surge     surge
 }
 
 // guardCeiling reads one total for the whole host, the more often the less room is left.
@@ -85,7 +84,7 @@ func (rt *Runtime) guardCeiling(ctx context.Context) {
 		rt.allowReadAhead(memory.Private, copied)
 		// The freeze comes first. A quota is set under a lock for the whole machine.
 		g.step(memory.Private, capacity)
-		g.setCores(g.surge.cores(time.Now(), memory.Private, Stretched(ceiling)))
+		g.setCores((float64(Stretched(ceiling)) - float64(memory.Private)) / coreFillRate / lateness.Seconds())
 		if rt.sharedShortage() > 0 {
 			select {
 			case relieve <- struct{}{}:
@@ -133,7 +132,7 @@ func (g *guard) step(private, capacity uint64) {
 		for _, end := range slices.Backward(g.endStalls) { // the host's first, or it would be in force for those to blame
 			end()
 		}
-		*g = guard{rt: g.rt, cores: g.cores, surge: g.surge}
+		*g = guard{rt: g.rt, cores: g.cores}
 	case !frozen:
 		g.report(private)
 	default:
