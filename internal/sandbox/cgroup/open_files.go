@@ -6,12 +6,12 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// KeepOpen has CPUTime and MemoryTotal read through two descriptors, until the group is removed or released. Looking a file up
-// takes several times as long as reading it. If the descriptors cannot be had, the files are opened each time.
+// KeepOpen has CPUTime, MemoryTotal, OOMKills and RefusedForks read through descriptors, until the group is removed or released. Looking a file up
+// takes several times as long as reading it, and waits for whoever makes or removes a group. If the descriptors cannot be had, the files are opened each time.
 func (c *Group) KeepOpen() {
-	files := map[string]string{"cpuacct.usage": "cpuacct", "memory.usage_in_bytes": "memory"}
+	files := map[string]string{"cpuacct.usage": "cpuacct", "memory.usage_in_bytes": "memory", "memory.oom_control": "memory", "pids.events": "pids"}
 	if c.v2 {
-		files = map[string]string{"cpu.stat": "cpu", "memory.current": "memory"}
+		files = map[string]string{"cpu.stat": "cpu", "memory.current": "memory", "memory.events": "memory", "pids.events": "pids"}
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()

@@ -37,6 +37,8 @@ type upper struct {
 	shrunk    atomic.Bool
 	exhausted atomic.Bool // it has been seen with no block left, not even for extents
 	queue     queue
+	// watched has descriptors of the knobs that each command reads. It may lack any.
+	watched map[string]int
 
 	served  *images.Image // nil unless its shape clones
 	cloning sync.Mutex
@@ -81,6 +83,7 @@ func (p *Pool) newUpper(t *template) (_ *upper, err error) {
 	}
 	u.mount, u.device = mount, device
 	u.number = unix.Major(node.Rdev)<<minorBits | unix.Minor(node.Rdev)
+	u.watch("errors_count", "msg_count")
 	// Keeping to one group's bitmaps saves memory, and no more than that if it fails.
 	_ = u.tune("mb_prefetch", 1)
 	if err := u.tune("reserved_clusters", uint64(t.shape.extentReserve()/blockSize)); err != nil { // as where /sys is read-only
@@ -133,15 +136,29 @@ func (u *upper) broken() bool { return u.count("errors_count") > 0 || u.isOrphan
 // message, and nothing else that a sandbox can do makes it print one.
 func (u *upper) hasDroppedPages() bool { return u.count("msg_count") > u.messages }
 
+// watch keeps knobs open. Looking one up takes the one lock of sysfs, which each new jail's network devices take hundreds of times.
+// On a busy host the two then hold each other up. See journal/tails-of-a-full-host.md.
+func (u *upper) watch(knobs ...string) {
+	u.watched = map[string]int{}
+	for _, knob := range knobs {
+		if fd, err := u.openKnob(knob, unix.O_RDONLY); err == nil {
+			u.watched[knob] = fd
+		}
+	}
+}
+
 // count is zero if the knob cannot be read.
 func (u *upper) count(knob string) uint64 {
-	fd, err := u.openKnob(knob, unix.O_RDONLY)
-	if err != nil {
-		return 0
+	fd, isOpen := u.watched[knob]
+	if !isOpen {
+		var err error
+		if fd, err = u.openKnob(knob, unix.O_RDONLY); err != nil {
+			return 0
+		}
+		defer closeFD(fd)
 	}
-	defer closeFD(fd)
 	var text [24]byte
-	n, _ := unix.Read(fd, text[:])
+	n, _ := unix.Pread(fd, text[:], 0)
 	count, _ := strconv.ParseUint(strings.TrimSpace(string(text[:max(n, 0)])), 10, 64)
 	return count
 }
@@ -173,6 +190,9 @@ func (u *upper) close() error {
 			err = unix.IoctlSetPointerInt(root, shutdown, withoutFlush)
 			closeFD(root)
 		}
+	}
+	for _, fd := range u.watched {
+		closeFD(fd)
 	}
 	u.queue.restore() // while the device is still ours
 	u.mounts.release(u.mount)
