@@ -59,7 +59,8 @@ func (l *launcher) launch(ctx context.Context, image *process.Image, options pro
 	j, err := s.rt.jails.Start(ctx, jail.Options{
 		ID: s.id, Shown: shown, Live: live(0), Containers: s.containers.forJail(live, onExit),
 		Hostname: s.spec.RunOptions.GetHostname(), Remounts: tmpfsMounts(s.Disks.rootFS(), s.spec),
-		Root: int(root.Fd()), Owner: s.Disks.owner, Offsets: s.clock.offsets(), OnExit: onExit,
+		Returning: !s.trial && options.Occasion != process.Forking,
+		Root:      int(root.Fd()), Owner: s.Disks.owner, Offsets: s.clock.offsets(), OnExit: onExit,
 		MemoryBytes: s.Resources.memoryLimit().Bytes(), Processes: uint64(s.limits.Processes), CPUWeight: uint64(s.limits.CpuWeight),
 	})
 	if failed, ok := errors.AsType[*jail.MountError](err); ok && isAny(err, unix.ENOTDIR, unix.EISDIR, unix.ELOOP, unix.EROFS, unix.EEXIST, unix.EBUSY) && !s.trial {

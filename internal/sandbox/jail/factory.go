@@ -297,9 +297,9 @@ func (f *Factory) awaitLull(taken time.Time) {
 	}
 }
 
-// take returns an empty jail, from the reserve or the pool if they have one.
-func (f *Factory) take(ctx context.Context) (*Jail, error) {
-	if j := f.takeReady(); j != nil {
+// take returns an empty jail, from the reserve or the pool if they have one. returning is as in Options.
+func (f *Factory) take(ctx context.Context, returning bool) (*Jail, error) {
+	if j := f.takeReady(returning); j != nil {
 		if j.locksCores || !hostTakesCores() {
 			return j, nil
 		}
@@ -308,9 +308,14 @@ func (f *Factory) take(ctx context.Context) (*Jail, error) {
 	return f.build(ctx, nil)
 }
 
-func (f *Factory) takeReady() *Jail {
+func (f *Factory) takeReady(returning bool) *Jail {
 	if j := f.reserve.takeBeyond(0); j != nil {
 		return j
+	}
+	// Forks can empty any pool, and builds then queue in the kernel. See journal/tails-of-a-full-host.md.
+	const siblings = 16
+	if !returning && len(f.ready) <= (cap(f.ready)-siblings)/4 {
+		return nil
 	}
 	select {
 	case j := <-f.ready:

@@ -62,6 +62,8 @@ type Options struct {
 	Root int
 	// Owner, if set, supplies the jail's ids, and Root has been mapped to them already.
 	Owner *Owner
+	// Returning says that its sandbox is being woken or resumed. The last of the pool's jails are kept for those.
+	Returning bool
 	// Offsets are added to the host's clocks, for all processes but init.
 	Offsets Clocks
 
@@ -115,7 +117,7 @@ type Jail struct {
 
 // Start returns a jail in which only init runs.
 func (f *Factory) Start(ctx context.Context, opts Options) (*Jail, error) {
-	j, err := f.takeFor(ctx, opts.Owner)
+	j, err := f.takeFor(ctx, opts.Owner, opts.Returning)
 	if err != nil {
 		return nil, err
 	}

@@ -29,7 +29,7 @@ type Owner struct {
 // with, for the caller to close. That also maps id AllIDs to the host's root, who
 // could otherwise create nothing in them. Nothing ever runs in it.
 func (f *Factory) NewOwner(ctx context.Context) (*Owner, *os.File, error) {
-	j, err := f.take(ctx)
+	j, err := f.take(ctx, false)
 	if err != nil {
 		return nil, nil, err
 	}
@@ -77,9 +77,9 @@ func (o *Owner) Close() {
 }
 
 // takeFor returns an empty jail with o's ids, or with any if o is nil.
-func (f *Factory) takeFor(ctx context.Context, o *Owner) (*Jail, error) {
+func (f *Factory) takeFor(ctx context.Context, o *Owner, returning bool) (*Jail, error) {
 	if o == nil {
-		return f.take(ctx)
+		return f.take(ctx, returning)
 	}
 	if j := o.spare.Swap(nil); j != nil {
 		return j, nil
