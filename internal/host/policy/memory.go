@@ -2,6 +2,7 @@ package policy
 
 import (
 	"cmp"
+	"github.com/forkyard/forkyard/internal/lab"
 	"slices"
 	"time"
 )
@@ -149,6 +150,7 @@ func (p *Policy) readings() Readings {
 		WorkingSet: float64(p.workingSet()) / limit,
 		Pinned:     float64(p.pinned()) / float64(p.memory.capacity),
 		Stall:      p.memory.stall,
+		Starved:    p.queue.starved, Open: p.openSlots(), Recent: p.queue.slots.recent, Express: p.queue.slots.express,
 	}
 }
 
@@ -304,6 +306,9 @@ func (st *step) evict(s *Sandbox, park Verb) bool {
 // begins well before memory is short.
 func (st *step) offload() {
 	why, need := WorkingSet, less(st.workingSet(), st.ofLimit(Low))
+	if lab.On("m") {
+		need = less(st.workingSet(), st.ofLimit(High))
+	}
 	if over := less(st.sample.Memory.Used, st.ofLimit(Critical)); over > need {
 		why, need = UsedMemory, over
 	}
