@@ -28,12 +28,35 @@ def sched():
                 out[role, t] = list(map(int, open(t).read().split()))
         except OSError: pass
     return out
+import collections, threading
+seen, sampling, rounds = collections.Counter(), True, 0
+skip = re.compile(r"^(__|do_syscall|entry_|x64_sys|schedule|rwsem_down|ksys_|down_(read|write)_|link_path|path_|do_filp|do_sys|walk_comp|lookup_fast|process_sched|worker_thr|kthread|ret_from|inode_perm|vfs_|internal_create|sysfs_add|create_files|kobject_add_)")
+def sample(daemons):
+    global rounds
+    known = {}
+    while sampling:
+        rounds += 1
+        tasks = [f"/proc/{p}" for p in os.listdir("/proc") if p.isdigit() and known.get(p, True)]
+        for t in tasks + [t for d in daemons for t in glob.glob(d + "/task/*")]:
+            try:
+                s = open(t + "/stat").read()
+                comm = s[s.index("(") + 1:s.rindex(")")]
+                if "task" not in t and comm != "init" and "kworker/u" not in comm:
+                    known[t[6:]] = False
+                elif s[s.rindex(")") + 2] == "D":
+                    stack = [l.split()[1].split("+")[0].split(".")[0] for l in open(t + "/stack")]
+                    if stack := [x for x in stack if not skip.match(x)][:3]:
+                        seen[comm[0] + ":" + "<".join(x[:22] for x in stack)] += 1
+            except (OSError, IndexError, ValueError): pass
+        time.sleep(0.1)
 until("INFO forking")
 time.sleep(float(os.environ.get("PEAK_AT", 35)))
 if "trace" in opts: open(flag, "w").close()
 s0, c0 = sched(), stat()
+if "stacks" in opts: threading.Thread(target=sample, args=[{t.split("/task")[0] for r, t in s0 if r == "dmn"}], daemon=True).start()
 end = time.time() + float(os.environ.get("PEAK_FOR", 20))
 while time.time() < end and "INFO pausing" not in log(): time.sleep(0.25)
+sampling = False
 c1, s1 = stat(), sched()
 if "trace" in opts: os.remove(flag)
 until("INFO pausing")
@@ -64,8 +87,11 @@ if "whole" in opts:
     rows = sorted(lines(text, "graded"), key=lambda r: r["waited"])
     for title, some in ("all", rows), ("top16", rows[-16:]):
         if some: print(title, f"(max {some[-1]['waited']:.0f})", *(f"{k} {statistics.mean(r[k] for r in some):.0f}" for k in some[0] if k != "group"))
+    late = [dict(zip(w[::2], map(float, w[1::2]))) for f in glob.glob(flag + "-notes*") for l in open(f) if len(w := l.split()) > 22 and float(w[1]) > c1[0]]
+    if late: print("at most unwritten:", *(f"{k[:4]} {v:.4g}" for k, v in max(late, key=lambda r: r["unwritten"]).items() if k in ("used", "private", "shared", "services", "unwritten", "evicted", "waiting")))
     out = open(work + "/out").read()
     print(*re.findall(r'"((?:ok|interrupted_commands|wrong_answers|stolen_cpu_s|grades\w*|pause_all_ms|resume_all_ms|group_wait_p99_ms|floor_p99_ms)": ?[^,]+)', out))
+if "stacks" in opts: print(rounds, "rounds:", ", ".join(f"{k} {n}" for k, n in seen.most_common(20)))
 sys.stdout.flush()
 if "trace" in opts:
     biggest = max(glob.glob(flag + ".*"), key=os.path.getsize)

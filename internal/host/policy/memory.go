@@ -319,6 +319,9 @@ func (st *step) offload() {
 	if st.usedLately(Critical) {
 		least /= 2
 	}
+	if lab.On("u") && st.usedLately(Critical) && st.sample.Memory.Unwritten > st.sample.Memory.Limit/leavingShare {
+		least = st.settings.MinPark
+	}
 	written := st.candidates(func(s *Sandbox) bool {
 		declined := st.doneSinceCall(s, Offload) && st.triedLately(s, Offload)
 		worthIt := s.Offloadable > least

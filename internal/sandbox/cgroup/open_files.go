@@ -1,6 +1,7 @@
 package cgroup
 
 import (
+	"github.com/forkyard/forkyard/internal/lab"
 	"strings"
 
 	"golang.org/x/sys/unix"
@@ -12,6 +13,10 @@ func (c *Group) KeepOpen() {
 	files := map[string]string{"cpuacct.usage": "cpuacct", "memory.usage_in_bytes": "memory", "memory.oom_control": "memory", "pids.events": "pids"}
 	if c.v2 {
 		files = map[string]string{"cpu.stat": "cpu", "memory.current": "memory", "memory.events": "memory", "pids.events": "pids"}
+	}
+	if lab.On("K") {
+		delete(files, "memory.oom_control")
+		delete(files, "pids.events")
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()

@@ -3,6 +3,7 @@ package disk
 import (
 	"errors"
 	"fmt"
+	"github.com/forkyard/forkyard/internal/lab"
 	"log/slog"
 	"os"
 	"strconv"
@@ -83,7 +84,9 @@ func (p *Pool) newUpper(t *template) (_ *upper, err error) {
 	}
 	u.mount, u.device = mount, device
 	u.number = unix.Major(node.Rdev)<<minorBits | unix.Minor(node.Rdev)
-	u.watch("errors_count", "msg_count")
+	if !lab.On("K") {
+		u.watch("errors_count", "msg_count")
+	}
 	// Keeping to one group's bitmaps saves memory, and no more than that if it fails.
 	_ = u.tune("mb_prefetch", 1)
 	if err := u.tune("reserved_clusters", uint64(t.shape.extentReserve()/blockSize)); err != nil { // as where /sys is read-only

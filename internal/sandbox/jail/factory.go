@@ -6,6 +6,7 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
+	"github.com/forkyard/forkyard/internal/lab"
 	"log/slog"
 	"os"
 	"slices"
@@ -314,7 +315,7 @@ func (f *Factory) takeReady(returning bool) *Jail {
 	}
 	// Forks can empty any pool, and builds then queue in the kernel. See journal/tails-of-a-full-host.md.
 	const siblings = 16
-	if !returning && len(f.ready) <= (cap(f.ready)-siblings)/4 {
+	if !returning && !lab.On("P") && len(f.ready) <= (cap(f.ready)-siblings)/4 {
 		return nil
 	}
 	select {
