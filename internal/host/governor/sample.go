@@ -32,7 +32,7 @@ const (
 	// slowEvery is for what takes a pass over all sandboxes: the memory of families, and CPU time.
 	slowEvery = 500 * time.Millisecond
 	// descriptorsEach is the daemon's descriptors for a sandbox and its commands.
-	descriptorsEach = 20
+	descriptorsEach = 21
 	// A host keeps one part in leastLimitShare of its memory, whatever others take, so that its sandboxes get somewhere.
 	leastLimitShare = 4
 )

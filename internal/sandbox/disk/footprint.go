@@ -1,12 +1,6 @@
 package disk
 
-import (
-	"os"
-	"strconv"
-	"strings"
-
-	"golang.org/x/sys/unix"
-)
+import "golang.org/x/sys/unix"
 
 // Footprint is what a disk means for the host's own, in bytes. A write succeeds in
 // memory, and takes room on the host only when it is written back.
@@ -31,9 +25,7 @@ func (d *Disk) Footprint() (f Footprint) {
 	f.Used, f.Taken = uint64(d.upper.used()), d.upper.taken()
 	f.Owed = f.Used - min(f.Used, f.Taken)
 	if f.Dirty = f.Owed; f.Used > 1<<20 {
-		text, _ := os.ReadFile("/sys/fs/ext4/" + d.upper.device + "/delayed_allocation_blocks")
-		blocks, _ := strconv.ParseUint(strings.TrimSpace(string(text)), 10, 64) // without it the first measure stands
-		f.Dirty = blocks * blockSize
+		f.Dirty = d.upper.count("delayed_allocation_blocks") * blockSize // without it the first measure stands
 		f.Owed = max(f.Owed, f.Dirty) // new data need not land where deleted data lay
 	}
 	return f

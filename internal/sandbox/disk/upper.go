@@ -38,7 +38,7 @@ type upper struct {
 	shrunk    atomic.Bool
 	exhausted atomic.Bool // it has been seen with no block left, not even for extents
 	queue     queue
-	// watched has descriptors of the knobs that each command reads. It may lack any.
+	// watched has descriptors of the knobs that are read for each command. It may lack any.
 	watched map[string]int
 
 	served  *images.Image // nil unless its shape clones
@@ -85,7 +85,7 @@ func (p *Pool) newUpper(t *template) (_ *upper, err error) {
 	u.mount, u.device = mount, device
 	u.number = unix.Major(node.Rdev)<<minorBits | unix.Minor(node.Rdev)
 	if !lab.On("K") {
-		u.watch("errors_count", "msg_count")
+		u.watch("errors_count", "msg_count", "delayed_allocation_blocks")
 	}
 	// Keeping to one group's bitmaps saves memory, and no more than that if it fails.
 	_ = u.tune("mb_prefetch", 1)
