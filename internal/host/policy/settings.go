@@ -148,7 +148,7 @@ func Defaults() Settings {
 		MinSlots:     6,
 		BoundedTime:  2 * time.Minute,
 		StartTime:    100 * time.Millisecond,
-		ReplayShare:  0.25,
+		ReplayShare:  1000,
 		StartSlack:   500 * time.Millisecond,
 		MaxHeadStart: 6 * time.Second,
 
