@@ -166,8 +166,8 @@ func run(ctx context.Context, config Config, given Given, open func(*Host) error
 	h := &Host{
 		config: config, given: given, ledger: config.Ledger, boxes: map[string]*box{}, lenders: snapshot.NewLenders(),
 		working: make(chan struct{}, 8+2*given.Cores),
-		saving:  make(chan struct{}, 2+2*given.Cores),
-		pausing: make(chan struct{}, 3+given.Cores/3),
+		saving:  make(chan struct{}, 2+given.Cores),
+		pausing: make(chan struct{}, 3+given.Cores/8),
 		alone:   make(chan struct{}, 1), fetching: make(chan struct{}, fetchesAtOnce),
 	}
 	h.stuck, h.loading = make(stuckStarts, stuckShare*cap(h.working)), make(chan struct{}, loadingAtOnce)

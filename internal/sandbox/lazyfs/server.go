@@ -57,7 +57,7 @@ func Serve(ctx context.Context, devices []*os.File, control io.ReadWriteCloser, 
 		ranked:      newRankedTables(),
 		upcalls:     make(chan Upcall, 256),
 		wantedSlots: make(chan struct{}, max(warmPieces, runtime.NumCPU()/2)),
-		fileSlots:   make(chan struct{}, max(fillWidth, 2*runtime.NumCPU())),
+		fileSlots:   make(chan struct{}, max(fillWidth, runtime.NumCPU()/2)),
 		idleSlots:   make(chan struct{}, max(2, runtime.NumCPU()/4)),
 	}
 	for v, device := range devices[:volumeCount] {

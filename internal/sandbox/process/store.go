@@ -23,7 +23,7 @@ const (
 	maxBuffered    = 32 * bufferSize
 	maxAllBuffered = 256 * bufferSize
 	// All captures together hold this much more, of pages that they read from the pager.
-	maxAllOffloaded = 192 * bufferSize
+	maxAllOffloaded = 64 * bufferSize
 	// With more dirty runs than this, short ones are gathered into common chunks.
 	gatherAbove = 512
 	maxIovecs   = 1024

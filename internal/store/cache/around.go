@@ -18,7 +18,7 @@ const (
 	// mostRuns bounds the readers that are followed, and mostRunPacks the packs of each.
 	mostRuns, mostRunPacks = 1024, 1024
 	// Reads of over maxRequest may be one part in wideShare of all that are made at once, unless somebody waits for them.
-	wideShare = 2
+	wideShare = 4
 	// leastWorth is a gap that costs even a nearby store less than half of what another request does.
 	leastWorth = 256 << 10
 )

@@ -30,7 +30,7 @@ const (
 	diskPage   = 4 << 10
 	bulkWrite  = 512 << 10
 	// mostUnwritten is how far fetching ahead may run in front of the disk.
-	mostUnwritten = 768 << 20
+	mostUnwritten = 256 << 20
 )
 
 // mirror keeps a sparse copy of each pack, with fetched bytes at their own offsets. It needs no index, locks or

@@ -8,7 +8,7 @@ import (
 
 // A pause reads gigabytes in small pieces while every core is busy. Its readers wait for a core with their turns in hand,
 // which would leave the disk idle. So they have a queue of their own, which is counted in bytes.
-const bulkBytes = 24 << 20
+const bulkBytes = 6 << 20
 
 var bulkReads = semaphore.NewWeighted(bulkBytes)
 
