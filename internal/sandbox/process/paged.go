@@ -11,7 +11,7 @@ import (
 )
 
 // isPaged takes a mapping from smaps. Only the pager traps missing pages, as programs have no userfaultfd.
-func isPaged(m *tracee.Mapping) bool { return m.Has("um") || m.Has("ui") }
+func isPaged(m *tracee.Mapping) bool { return m.Has("um") }
 
 func pagedRanges(maps []tracee.Mapping) (paged pages) {
 	for i := range maps {
