@@ -57,7 +57,7 @@ With three storage nodes for eight hosts, which is the fleet's ratio, a pause th
 Now, when no write has begun or been stored for 2 s, one gets a new name for free. That wait doubles until something is stored, so a silent store gets four more writes in a minute.
 
 ## What stands in the way
-- **The bars are not shown.** The final code was not run on the slice beside a calm run.
+- **The bars are not shown.** The final code was not run on the slice beside a calm run, nor with every node slow. On eight real hosts one slow node cost little waiting, but their machines differed too much for a ratio of times.
 - A snapshot's packs that lie on the slow node have no other source once the caches are empty. In one run that node had 70 s of reads to serve, and each dependent read waits for its whole queue.
 - Every save still waits for one object, the latest witness. If that lies on the slow node and no host can publish another, all wait for one read. A second name would cost the index a write and a deletion for every save.
 - A restore that waits very long for memory fails as `Unavailable`, and its caller tries again.

@@ -28,4 +28,5 @@ Now a pack that is fetched ahead counts only once a reader has looked for a chun
 **A wrong guess.** 1,800 of these came during grading, when hosts hardly read the store, and we looked for a cause there. All that we looked at said that a background job may have been harmed.
 They were marks from the resume, which a sandbox keeps until a command that began after the fault has reported it.
 
-**What remains.** A hypervisor or another program that takes the core away for over a second causes a real standstill, which is still reported. On our test machines [their own agent did that](runs/eight-hosts.md#what-they-showed).
+**What remains.** On [400 hosts](runs/fleet-table.md), with three threads and without the timers, 5,114 commands were still interrupted for a standstill and 2,516 for the store, nearly all because of the resume.
+On 40 hosts with the timers, a resume interrupted none, but that store was also less loaded. A hypervisor or another program that takes the core away for over a second causes a real standstill, which is still reported. On our test machines [their own agent did that](runs/eight-hosts.md#what-they-showed).
