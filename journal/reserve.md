@@ -20,5 +20,9 @@ It is built only while sandboxes have less than a quarter of the host's memory a
 
 *Our wrong guess* was that the count alone would do. The test of costs pauses sandboxes, destroys them and forks others, and found the host building jails for the destroyed ones beside the new.
 
+## What it gains
+On the slice, in [three rounds](starts-on-one-core.md#the-bars-on-an-idle-machine), a cold fork took 49.7, 45.9 and 32.4 ms of CPU with no reserve, and 31.1, 32.5 and 26.8 with one and 15 idle seconds.
+A resume took 52.8, 49.1 and 40.7, against 52.2, 43.7 and 34.2. With no idle time only the disks are ready, and a resume's gain was within the noise.
+
 ## What it does not help
 A host that has paused nothing has no reserve, so a job that comes back on new machines gains nothing. A disk that has held over 2 MiB is not used again, and is then made in the idle time like a jail.

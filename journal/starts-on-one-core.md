@@ -61,6 +61,28 @@ The other is the slice under `perf`, with the old and the new build side by side
 
 The first five together took the slice from 96.7 to 78.9 ms for a resume, from 72.8 to 58.6 for a cold fork and from 18.2 to 16.4 for a call, while the machine's load was about 100.
 
+## The bars, on an idle machine
+These are three rounds of `scripts/slice.py --hosts 1 --until grade`, on a machine of 32 cores with under 2 s stolen. In each round the four arms ran side by side, so one kernel had 3,400 sandboxes, as in the fleet.
+The machine was a quarter faster in the third round. The runs stopped before grading, and no driver logged a wrong answer or a warning.
+
+7b7642e1 has other changes too. Among them, packs are now loaded while the core has other work, which probably explains why it is 98% busy in the resume, and no longer 88%. Compare the CPU times for this entry's part.
+
+| | Bar | 6a4b0d52 | 7b7642e1, with the reserve turned off | 7b7642e1 | The same, after 15 idle seconds (`--also idle-paused`) |
+|---|---|---|---|---|---|
+| Resume, s | 42 | 75.0, 59.9, 52.5 | 45.3, 42.2, 35.2 | 41.9, 43.4, 34.1 | 45.4, 37.9, 29.3 |
+| ... CPU for each, ms | | 77.7, 62.2, 54.7 | 52.8, 49.1, 40.7 | 48.8, 50.6, 39.5 | 52.2, 43.7, 34.2 |
+| Storm, s | 2.5 | 3.5, 4.0, 2.9 | 4.0, 3.7, 2.6 | 2.9, 3.5, 2.6 | 2.5, 2.6, 2.2 |
+| A cold fork, ms | 28 | 41.0, 48.0, 35.3 | 49.7, 45.9, 32.4 | 35.6, 42.8, 31.7 | 31.1, 32.5, 26.8 |
+| Pause, s | 30 | 34.8, 35.5, 28.2 | 26.6, 28.4, 23.8 | 25.6, 29.3, 23.7 | 29.1, 29.0, 22.4 |
+| ... CPU for each, ms | | 31.4, 32.7, 25.0 | 29.9, 31.7, 26.3 | 28.5, 32.8, 26.4 | 32.7, 32.7, 24.9 |
+| A call, ms | 10 | 12.4, 14.2, 10.8 | 13.0, 11.4, 9.2 | 11.5, 12.6, 9.0 | 12.2, 12.0, 9.1 |
+| The idle core, % | 3 | 4.4, 4.5, 3.6 | 4.0, 3.7, 3.4 | 3.8, 3.9, 3.6 | 3.9, 3.9, 3.5 |
+
+- **A resume takes a quarter less CPU even with no reserve,** and is at about its bar. That arm stands for a host that has paused nothing, but it still has spare cgroups and loop devices that a new machine lacks.
+- **Without the reserve a cold fork has gained nothing that these runs can show.** With it and idle time, it is a quarter cheaper, and that work has moved to the idle seconds: 3 to 4.6 ms for each sandbox.
+- The pause meets its bar because the core waits less. Its CPU time has not changed.
+- **A cold fork, the storm, a call and the idle core still miss their bars** in the median. The programs take about 6 ms of a call's 10. What is left of the idle core has not been profiled since the governor was slowed.
+
 ## What lost
 - **No listing of small directories near the top** ("lazyfs: a small directory near the top is not listed for its lookups"; taken out). Three listings became five more lookups, and the CPU time was the same.
 - **Growing each goroutine's stack once** ("panics: a prototype that grows a goroutine's stack once, before its work"; taken out). It saved 0.2 ms, and would leave larger stacks in goroutines that live long.
