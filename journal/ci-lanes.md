@@ -107,5 +107,6 @@ The bar was 18 minutes on 32 cores, and it is missed. The wide lanes fill the ma
 | 6a4b0d52 | **Failed** in three tests, in 41 minutes. The control of `test_a_background_job_that_lost_time_is_reported` counted its own wait for a core. A listing through E2B passed the client's 60 s. A test of verifiers hung for 900 s in a race between a checkpoint and a call, which is still [a known issue](../docs/known-issues.md). All three tests were changed. An independent reader found the first two as strict as before, and the third weaker. |
 | 7a8b20fd | **Stopped** after 37 minutes, beside other work. `stock` and two other tests passed their time limits, and those two now have cores of their own. `TestCounts` found a fault in the [reserve](reserve.md), which 92d8ac20 fixes. A test of downloads had not followed the API. |
 | 7b7642e1 | **Stopped** after 12 minutes. `TestForksShareAndDiverge` found that a snapshot's size left out a pack that arrived late, just before it would have been sent again, which b548058a fixes. `TestCounts` was unsteady, as its store took deletions one at a time. |
+| 567c6929 | Passed in 26 min 49 s, on an idle machine. |
 
 The record of times was refreshed after 6a4b0d52: each time is the mean of the old and the new, and each peak is the greater. The tests use about 28,000 core-seconds, which is 15 minutes of all 32 cores, so scheduling alone is unlikely to meet the bar.
