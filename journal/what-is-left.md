@@ -1,7 +1,7 @@
 # What is left to try
 
 ## First
-- One run of `scripts/host-rig.sh slow 7731` had [100 interrupted commands](write-behind.md) on its faster disk. Run it again, and read their reasons.
+- One run of `scripts/host-rig.sh slow 7731` had [100 interrupted commands](write-behind.md) on its faster disk. A second run, alone and without two unlanded changes, had none. Run it with those, and read the reasons.
 - The failures on [400 hosts](runs/forty-hosts.md#then-400-hosts), and the two unexplained finds of [the last check](runs/check-of-0fe06602.md).
 - `TestDoctorFromABusyShell` still fails with its guest held to one core, also with tries of 4 s at a lone etcd (one run, on a core that was shared at first).
 

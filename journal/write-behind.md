@@ -59,6 +59,8 @@ They also had [two changes to starts](tails-of-a-full-host.md#the-lock-is-that-o
 | 40, and sandboxes with over 1 MiB are offloaded while the disk is behind, in place of 4 | 13.2; 4.5 | 1.0 | 24.9; 9.8 | 0 |
 
 So half the speed took 1.9 times as long, in this one pair. **The reason for the 100 interrupted commands was not recorded,** and they fail that run. The third row is within the noise of one run, and was not kept.
+One later run of 567c6929 at 80 MiB/s, on the same seed and without those two changes, had no interrupted command and no wrong answer. It ran alone on another machine, from which 308 core-seconds were stolen.
+Its group wait was 5.8 s at p99, or 1.75 times the floor, its pause took 9.7 s, and its resume 5.8 s. So the 100 remain unexplained.
 
 ## What stands in the way
 - **Half the disk's speed took four times as long at 1694a833, where the bar is two.** In the 50 s after the resume the host wrote 1.6 GiB from its daemon and 0.36 from lazyfs, to a disk that takes 2.0, and most of that comes in the first 20 s.
