@@ -19,5 +19,6 @@ The steps with systemd and `aws s3 sync` are not run there. `test_train.py` has 
 
 ## What the tests found
 - The guide first gave clients an `https://` URL. A gateway that listens on loopback serves no TLS, even with keys, and no page had said so.
-- **MN-1, open.** With two copies of the test at once, both restored clusters chose port 7780, and one gateway could not bind it. `up` reserves its port with a socket that is bound but not listening, and a second `up` can do the same
-  until the first gateway listens. The guide now asks for a free port. The bug has no marked test.
+- **MN-1, fixed.** With two copies of the test at once, both restored clusters chose port 7780, and one gateway could not bind it. `up` reserved its port with a socket that is bound but not listening, and a second `up` could do the same
+  until the first gateway listens. The guide now asks for a free port. A reservation now also binds an abstract Unix name for its address, which only one process of that network can have.
+  Leaving `SO_REUSEADDR` off would have refused a restart while connections were in `TIME_WAIT`. The test is `TestAReservedPortIsForTheGatewayAlone`.

@@ -12,9 +12,13 @@ import (
 // A reservation keeps the gateway's port from being given to anybody else while the gateway starts or restarts.
 // It is a socket that is bound but does not listen, so that the gateway can.
 type reservation struct {
-	*os.File
+	socket *os.File
+	// Two such sockets can have one port. This one, with an abstract name, keeps other reservations off it.
+	lock    net.PacketConn
 	address string
 }
+
+func (r *reservation) Close() error { return errors.Join(r.socket.Close(), r.lock.Close()) }
 
 // reserve binds address, whose port may be 0 for any.
 func reserve(address string) (*reservation, error) {
@@ -46,5 +50,9 @@ func reserve(address string) (*reservation, error) {
 	case *unix.SockaddrInet6:
 		at.Port = bound.Port
 	}
-	return &reservation{socket, at.String()}, nil
+	lock, err := net.ListenPacket("unixgram", "@forkyard up "+at.String())
+	if err != nil {
+		return nil, errors.Join(fmt.Errorf("reserving %s: %w", address, err), socket.Close())
+	}
+	return &reservation{socket, lock, at.String()}, nil
 }

@@ -18,6 +18,9 @@ func TestAReservedPortIsForTheGatewayAlone(t *testing.T) {
 			t.Fatalf("%s was given out twice", port.address)
 		}
 		taken[port.address] = true
+		if _, err := reserve(port.address); err == nil { // MN-1
+			t.Fatal("a port was reserved twice")
+		}
 		gateway, err := net.Listen("tcp", port.address)
 		if err != nil {
 			t.Fatal(err)
