@@ -106,6 +106,9 @@ func TestWhatCannotBeDoneIsRefusedByName(t *testing.T) {
 		service("env_file: open"):                                "/task/open cannot be read from line 2 on",
 		service("") + "\nvolumes: {v: {external: true}}":         "`volumes.external` in the compose file",
 		service("") + "\nsecrets: {s: {file: /etc/passwd}}":      "`secrets`",
+		"services: {main: &a {<<: *a}}":                          "compose.yaml: line 1: the anchor `a` is used inside itself", // CF-6
+		"x-a: &a [{b: {<<: [*a]}}]":                              "`a` is used inside itself",
+		service("") + "\n---\nx-a: &a {b: &b {<<: *a}}":          "line 3: the anchor `a`",
 		service("") + "\ninclude: [compose.yaml]":                "`include` has a cycle",
 	} {
 		_, err := read(t, text, "/task/doubling", doubling, "/task/open", "A=1\nB='open\n")
