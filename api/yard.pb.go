@@ -5903,7 +5903,9 @@ type GuestResponse struct {
 	// For an Input with delayed_us whose command has ended: this replaces Exit.stalled, and may say that the command is interrupted.
 	Stalled *Stalled `protobuf:"bytes,201,opt,name=stalled,proto3" json:"stalled,omitempty"`
 	// From level 4, each sandbox numbers the calls that change it, from 1. It is zero for a repeat. See ListCommandsResponse.started_from.
-	Number        uint64 `protobuf:"varint,230,opt,name=number,proto3" json:"number,omitempty"`
+	Number uint64 `protobuf:"varint,230,opt,name=number,proto3" json:"number,omitempty"`
+	// For a repeat: its first try had this number, or a lower one if that was long ago or before the last resume. Zero is unknown.
+	FirstNumber   uint64 `protobuf:"varint,231,opt,name=first_number,json=firstNumber,proto3" json:"first_number,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -5962,6 +5964,13 @@ func (x *GuestResponse) GetStalled() *Stalled {
 func (x *GuestResponse) GetNumber() uint64 {
 	if x != nil {
 		return x.Number
+	}
+	return 0
+}
+
+func (x *GuestResponse) GetFirstNumber() uint64 {
+	if x != nil {
+		return x.FirstNumber
 	}
 	return 0
 }
@@ -6519,8 +6528,9 @@ type Started struct {
 	// Another call was following the command when its gateway died, before it had been sent the end, and it has not come back.
 	// One with from_now does not count, and a pause forgets them all.
 	FollowerCut bool `protobuf:"varint,61,opt,name=follower_cut,json=followerCut,proto3" json:"follower_cut,omitempty"`
-	// As in GuestResponse.
+	// These are as in GuestResponse.
 	Number        uint64 `protobuf:"varint,230,opt,name=number,proto3" json:"number,omitempty"`
+	FirstNumber   uint64 `protobuf:"varint,231,opt,name=first_number,json=firstNumber,proto3" json:"first_number,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -6635,6 +6645,13 @@ func (x *Started) GetFollowerCut() bool {
 func (x *Started) GetNumber() uint64 {
 	if x != nil {
 		return x.Number
+	}
+	return 0
+}
+
+func (x *Started) GetFirstNumber() uint64 {
+	if x != nil {
+		return x.FirstNumber
 	}
 	return 0
 }
@@ -8075,9 +8092,11 @@ func (x *ListCommandsResponse) GetContainers() []*ContainerStatus {
 
 // SavedCalls says that a saved state has the calls that this sandbox has numbered up to `count`.
 type SavedCalls struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Sandbox       string                 `protobuf:"bytes,1,opt,name=sandbox,proto3" json:"sandbox,omitempty"`
-	Count         uint64                 `protobuf:"varint,2,opt,name=count,proto3" json:"count,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Sandbox string                 `protobuf:"bytes,1,opt,name=sandbox,proto3" json:"sandbox,omitempty"`
+	Count   uint64                 `protobuf:"varint,2,opt,name=count,proto3" json:"count,omitempty"`
+	// A fault may have harmed a background job in that state, and no command had reported that.
+	Harmed        bool `protobuf:"varint,3,opt,name=harmed,proto3" json:"harmed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -8124,6 +8143,13 @@ func (x *SavedCalls) GetCount() uint64 {
 		return x.Count
 	}
 	return 0
+}
+
+func (x *SavedCalls) GetHarmed() bool {
+	if x != nil {
+		return x.Harmed
+	}
+	return false
 }
 
 type ReadFileRequest struct {
@@ -9867,7 +9893,7 @@ const file_api_yard_proto_rawDesc = "" +
 	"\x06leaked\x18\x06 \x03(\tR\x06leaked\x12\x1f\n" +
 	"\vwrong_store\x18\a \x01(\bR\n" +
 	"wrongStore\x12(\n" +
-	"\x10awaits_take_over\x18\b \x01(\bR\x0eawaitsTakeOver\"\xad\x01\n" +
+	"\x10awaits_take_over\x18\b \x01(\bR\x0eawaitsTakeOver\"\xd1\x01\n" +
 	"\rGuestResponse\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x01 \x01(\x04R\n" +
@@ -9875,7 +9901,8 @@ const file_api_yard_proto_rawDesc = "" +
 	"\n" +
 	"handled_us\x18\xc8\x01 \x01(\x03H\x00R\thandledUs\x88\x01\x01\x12/\n" +
 	"\astalled\x18\xc9\x01 \x01(\v2\x14.forkyard.v1.StalledR\astalled\x12\x17\n" +
-	"\x06number\x18\xe6\x01 \x01(\x04R\x06numberB\r\n" +
+	"\x06number\x18\xe6\x01 \x01(\x04R\x06number\x12\"\n" +
+	"\ffirst_number\x18\xe7\x01 \x01(\x04R\vfirstNumberB\r\n" +
 	"\v_handled_us\"\x88\t\n" +
 	"\vExecRequest\x12+\n" +
 	"\x06target\x18\x01 \x01(\v2\x13.forkyard.v1.TargetR\x06target\x12\x16\n" +
@@ -9933,7 +9960,7 @@ const file_api_yard_proto_rawDesc = "" +
 	"\x06stdout\x18\x02 \x01(\fH\x00R\x06stdout\x12\x18\n" +
 	"\x06stderr\x18\x03 \x01(\fH\x00R\x06stderr\x12'\n" +
 	"\x04exit\x18\x04 \x01(\v2\x11.forkyard.v1.ExitH\x00R\x04exitB\a\n" +
-	"\x05event\"\xdb\x02\n" +
+	"\x05event\"\xff\x02\n" +
 	"\aStarted\x12\x18\n" +
 	"\acommand\x18\x01 \x01(\tR\acommand\x12\x10\n" +
 	"\x03pid\x18\x02 \x01(\rR\x03pid\x12\x1e\n" +
@@ -9948,7 +9975,8 @@ const file_api_yard_proto_rawDesc = "" +
 	"\x06unsent\x18- \x01(\bR\x06unsent\x12\x10\n" +
 	"\x03fed\x18< \x01(\x04R\x03fed\x12!\n" +
 	"\ffollower_cut\x18= \x01(\bR\vfollowerCut\x12\x17\n" +
-	"\x06number\x18\xe6\x01 \x01(\x04R\x06number\"\xa0\x03\n" +
+	"\x06number\x18\xe6\x01 \x01(\x04R\x06number\x12\"\n" +
+	"\ffirst_number\x18\xe7\x01 \x01(\x04R\vfirstNumber\"\xa0\x03\n" +
 	"\x04Exit\x12\x12\n" +
 	"\x04code\x18\x01 \x01(\x05R\x04code\x12\x16\n" +
 	"\x06signal\x18\x02 \x01(\x05R\x06signal\x121\n" +
@@ -10097,11 +10125,12 @@ const file_api_yard_proto_rawDesc = "" +
 	"\fstarted_from\x18\xe6\x01 \x01(\v2\x17.forkyard.v1.SavedCallsR\vstartedFrom\x12=\n" +
 	"\n" +
 	"containers\x18\xfa\x01 \x03(\v2\x1c.forkyard.v1.ContainerStatusR\n" +
-	"containers\"<\n" +
+	"containers\"T\n" +
 	"\n" +
 	"SavedCalls\x12\x18\n" +
 	"\asandbox\x18\x01 \x01(\tR\asandbox\x12\x14\n" +
-	"\x05count\x18\x02 \x01(\x04R\x05count\"\x84\x02\n" +
+	"\x05count\x18\x02 \x01(\x04R\x05count\x12\x16\n" +
+	"\x06harmed\x18\x03 \x01(\bR\x06harmed\"\x84\x02\n" +
 	"\x0fReadFileRequest\x12+\n" +
 	"\x06target\x18\x01 \x01(\v2\x13.forkyard.v1.TargetR\x06target\x12\x12\n" +
 	"\x04path\x18\x02 \x01(\tR\x04path\x12\x16\n" +

@@ -118,5 +118,6 @@ func (s *Sandbox) ReadArchive(ctx context.Context, path string, w io.Writer) err
 		})
 	})
 	s.noteLoss(err)
+	s.noteRead("ReadArchive "+path, checksum{}, err, nil) // it has the files' times
 	return api.OlderRelease(err)
 }

@@ -165,7 +165,7 @@ func (s *Sandbox) follow(ctx context.Context, target *api.Target, command string
 				// From here on a retry must find this very state, or it would run the command again.
 				target.Generation = e.Started.Generation
 				s.observe(e.Started.Generation)
-				s.history.noteAnswer(call, e.Started.Generation, e.Started.Number)
+				s.history.noteAnswer(call, e.Started.Generation, e.Started.Number, e.Started.FirstNumber)
 				result.Command, result.PID = e.Started.Command, e.Started.Pid
 				if started == nil && hasBound(req) && lacksBound(e.Started.Stalled) {
 					return api.Errorf(api.Incompatible, "command %s was started without its bound on lost time, as a gateway or host is too old for that", result.Command)

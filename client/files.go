@@ -32,10 +32,11 @@ func (s *Sandbox) DownloadResult(ctx context.Context, path string, w io.Writer) 
 
 func (s *Sandbox) download(ctx context.Context, path string, w io.Writer, accept bool) error {
 	target, out, checksum := s.Target(), tap{to: w}, uint32(0)
-	path, raw := api.SplitPath(path)
+	name, raw := api.SplitPath(path)
+	out.sum.ignored = s.client.replayIgnores
 	err := s.client.retry(ctx, func(progressed func()) error {
 		stream, err := s.client.Guest.ReadFile(ctx, &api.ReadFileRequest{
-			Target: target, Path: path, RawPath: raw, Offset: out.offset, Received: out.offset, Checksum: checksum, AcceptInterrupted: accept,
+			Target: target, Path: name, RawPath: raw, Offset: out.offset, Received: out.offset, Checksum: checksum, AcceptInterrupted: accept,
 		})
 		if err != nil {
 			return err
@@ -47,10 +48,14 @@ func (s *Sandbox) download(ctx context.Context, path string, w io.Writer, accept
 			s.observe(res.Generation)
 			target.Generation = max(target.Generation, res.Generation)
 			checksum = res.Checksum
+			if s.history != nil {
+				out.sum.add(res.Data)
+			}
 			return out.write(res.Data)
 		})
 	})
 	s.noteLoss(err)
+	s.noteRead("ReadFile "+path, out.sum.final(), err, func(ctx context.Context, s *Sandbox) error { return s.download(ctx, path, io.Discard, accept) })
 	return err
 }
 
@@ -100,13 +105,29 @@ func (s *Sandbox) UploadFile(ctx context.Context, file File, r io.Reader) error 
 
 // Stat describes a path, without following a link.
 func (s *Sandbox) Stat(ctx context.Context, path string) (*api.FileInfo, error) {
-	res, err := guestCall(ctx, s, s.client.Guest.Stat, s.pathRequest(path))
+	return s.stat(ctx, path, s.client.acceptsInterrupted)
+}
+
+func (s *Sandbox) stat(ctx context.Context, path string, accept bool) (*api.FileInfo, error) {
+	req := s.pathRequest(path)
+	req.AcceptInterrupted = accept
+	res, err := guestCall(ctx, s, s.client.Guest.Stat, req)
+	s.noteRead("Stat "+path, summarize(res.GetInfo()), err, func(ctx context.Context, s *Sandbox) error {
+		_, err := s.stat(ctx, path, accept)
+		return err
+	})
 	return res.GetInfo(), err
 }
 
 // ListDir describes what is in a directory.
 func (s *Sandbox) ListDir(ctx context.Context, path string) ([]*api.FileInfo, error) {
 	res, err := guestCall(ctx, s, s.client.Guest.ListDir, s.pathRequest(path))
+	if s.history != nil {
+		s.noteRead("ListDir "+path, summarize(res.GetEntries()...), err, func(ctx context.Context, s *Sandbox) error {
+			_, err := s.ListDir(ctx, path)
+			return err
+		})
+	}
 	return res.GetEntries(), err
 }
 

@@ -39,7 +39,8 @@ type pastCall struct {
 	bytes      int
 	generation uint64
 	// after is the highest number that the handle knew when it began. number is zero if the host gave none, as for a repeat.
-	after, number uint64
+	// first is as api.GuestResponse.FirstNumber.
+	after, number, first uint64
 	// began and ended are by history.clock.
 	began, ended uint64
 	start        time.Time
@@ -66,6 +67,9 @@ func (c *pastCall) String() string {
 	return fmt.Sprintf("%s %.200s", name, what)
 }
 
+// hasChosenKey reports whether its caller chose its key, so that it may be a repeat of a command from long before.
+func (c *pastCall) hasChosenKey() bool { return c.send == nil && c.req.GetTarget().GetKey() != "" }
+
 // command is the one that it is addressed to, if any.
 func (c *pastCall) command() string {
 	if req, ok := c.req.(interface{ GetCommand() string }); ok {
@@ -87,6 +91,8 @@ type progress struct {
 	// These are of one that has not. givenUp says that its caller was waiting for the end, so that its output does not tell how far it had got.
 	givenUp     bool
 	from, until time.Time
+	// read is set, with only at, for what a caller has seen of a file instead.
+	read *pastRead
 }
 
 type history struct {
@@ -97,8 +103,13 @@ type history struct {
 	seen  []progress
 	// recent has, by command, what has been seen since the last call began.
 	recent map[string]progress
-	bytes  int
-	clock  uint64
+	reads  []*pastRead
+	// changed is when the last change or save began, and forgottenRead when the last read that was given up had ended.
+	changed, forgottenRead uint64
+	// changedAt is the time of that change, or of the last end of a command.
+	changedAt time.Time
+	bytes     int
+	clock     uint64
 	// These are when the last call of any kind began, and when the last recovery was asked for.
 	lastCall, recoveryBegan uint64
 	// The other two are numbers of that generation.
@@ -118,7 +129,7 @@ func (h *history) tick() uint64 {
 
 func (h *history) enter(generation uint64) {
 	if generation > h.generation {
-		h.generation, h.latest, h.forgotten = generation, 0, 0
+		h.generation, h.latest, h.forgotten, h.forgottenRead = generation, 0, 0, 0
 	}
 }
 
@@ -148,6 +159,7 @@ func (h *history) add(c *pastCall) int {
 		h.addSeen(p)
 	}
 	c.after, c.began, c.start = h.latest, h.tick(), time.Now()
+	h.changed, h.changedAt = c.began, c.start
 	h.calls, h.bytes = append(h.calls, c), h.bytes+c.bytes
 	for h.bytes > mostCallBytes || len(h.calls) > mostCalls {
 		h.forgetOldest()
@@ -200,13 +212,13 @@ func (h *history) dropOldest() {
 	h.calls[0], h.calls = nil, h.calls[1:]
 }
 
-func (h *history) noteAnswer(c *pastCall, generation, number uint64) {
+func (h *history) noteAnswer(c *pastCall, generation, number, first uint64) {
 	if c == nil || generation == 0 {
 		return
 	}
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	c.generation, c.number = generation, cmp.Or(c.number, number)
+	c.generation, c.number, c.first = generation, cmp.Or(c.number, number), cmp.Or(c.first, first)
 	h.enter(generation)
 	if generation == h.generation {
 		h.latest = max(h.latest, c.number)
@@ -240,6 +252,7 @@ func (h *history) end(c *pastCall, seen *progress, err error) error {
 	if seen != nil {
 		seen.at, seen.ended, seen.trusted = h.tick(), true, !isFault(err)
 		h.addSeen(*seen)
+		h.changedAt = time.Now()
 	}
 	return err
 }
@@ -252,6 +265,7 @@ func (h *history) saving() (saved func()) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	began := h.tick()
+	h.changed, h.changedAt = began, time.Now()
 	return func() {
 		h.mu.Lock()
 		defer h.mu.Unlock()
@@ -260,6 +274,10 @@ func (h *history) saving() (saved func()) {
 		}
 		h.seen = slices.DeleteFunc(h.seen, func(p progress) bool { return p.at < began })
 		maps.DeleteFunc(h.recent, func(_ string, p progress) bool { return p.at < began })
+		h.reads = slices.DeleteFunc(h.reads, func(r *pastRead) bool { return r.at < began })
+		if h.forgottenRead < began {
+			h.forgottenRead = 0
+		}
 	}
 }
 
@@ -355,7 +373,7 @@ func (h *history) lossesOf(generation, saved uint64, running ...*api.CommandInfo
 	answered := func(c *pastCall) bool { return c.answered || trusted[c.key] }
 	var savedBegan uint64
 	for _, c := range calls {
-		if c.number != 0 && c.number <= saved {
+		if c.number != 0 && c.number <= saved || !c.hasChosenKey() && c.first != 0 && c.first <= saved {
 			savedBegan = c.began
 		}
 	}
@@ -366,9 +384,9 @@ func (h *history) lossesOf(generation, saved uint64, running ...*api.CommandInfo
 
 	highest, accounted := saved, saved
 	for _, c := range calls {
-		isLeft := left[c.key] || left[c.command()]
+		isLeft, number := left[c.key] || left[c.command()], cmp.Or(c.number, c.first)
 		switch {
-		case c.number != 0 && c.number <= saved || c.number == 0 && c.ended != 0 && c.ended < savedBegan:
+		case number != 0 && number <= saved || c.number == 0 && c.ended != 0 && c.ended < savedBegan:
 			if isLeft {
 				found.obstacle = "the saved state has begun a call that got no answer: " + c.String()
 			}
@@ -377,8 +395,7 @@ func (h *history) lossesOf(generation, saved uint64, running ...*api.CommandInfo
 			continue
 		case c.failure == 0:
 			highest, accounted = max(highest, c.number), accounted+1
-			// A repeat of a key that its caller chose may be of a command from long before.
-			if c.number == 0 && (c.after < saved || !isLeft && (!answered(c) || c.send == nil && c.req.GetTarget().GetKey() != "")) {
+			if c.number == 0 && (c.after < saved || !isLeft && (!answered(c) || c.hasChosenKey())) {
 				found.obstacle = "it is not known whether the saved state lacks this call: " + c.String()
 			}
 		}
@@ -388,6 +405,8 @@ func (h *history) lossesOf(generation, saved uint64, running ...*api.CommandInfo
 		}
 	}
 	h.addWaits(&found, running, left, generation, savedBegan)
+	h.addReads(&found, generation, savedBegan)
+	slices.SortFunc(found.seen, func(a, b progress) int { return cmp.Compare(a.at, b.at) })
 	if h.forgotten > saved {
 		found.addUnknown("earlier calls, which were too many or too large to remember")
 	} else if highest > accounted {
@@ -415,7 +434,6 @@ func (h *history) addWaits(found *losses, running []*api.CommandInfo, left map[s
 			all = append(all, p)
 		}
 	}
-	slices.SortFunc(all, func(a, b progress) int { return cmp.Compare(a.at, b.at) })
 	for _, p := range all {
 		name := p.command
 		if c := calls[p.command]; c != nil {

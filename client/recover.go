@@ -44,6 +44,8 @@ type recovery struct {
 	key    string
 	heir   *Sandbox
 	digest string
+	// harmedSave is the digest of the state that a recovery has given this sandbox, if that has a harmed background job.
+	harmedSave string
 	// These are set once its heir has answered.
 	lost     *losses
 	replayed bool
@@ -54,6 +56,7 @@ type recovery struct {
 // so it waits for no lease, unless this one has a network, a service or a forwarded port. It also returns the handle's calls that the
 // state lacks. The handle's open commands and writes then fail with api.SandboxLost, and another Recover gives the same sandbox.
 // The keys of commands that had ended before the save stay behind, so a repeat in the new sandbox runs again.
+// A save with a harmed background job is not replayed, and going back to it once more is api.Invalid, unless the sandbox is lost.
 //
 // If the sandbox that it returns is not nil, it is the caller's to destroy, even beside an error. After ErrDiverged it is as the replay has left it.
 func (s *Sandbox) Recover(ctx context.Context, how Recovery) (*Sandbox, []LostCall, error) {
@@ -79,6 +82,9 @@ func (s *Sandbox) Recover(ctx context.Context, how Recovery) (*Sandbox, []LostCa
 // replace does nothing that it has done before.
 func (r *recovery) replace(ctx context.Context, old *Sandbox, how Recovery) error {
 	if r.heir == nil {
+		if err := r.checkWorthwhile(ctx, old); err != nil {
+			return err
+		}
 		if err := old.history.replace(func(exposed bool) (string, error) { return r.fork(ctx, old, how, exposed) }); err != nil {
 			return err
 		}
@@ -101,7 +107,26 @@ func (r *recovery) replace(ctx context.Context, old *Sandbox, how Recovery) erro
 	if listing.StartedFrom.GetSandbox() == r.heir.ID { // it has been paused already
 		r.lost.obstacle = "it is not known which calls the saved state has"
 	}
+	if listing.StartedFrom.GetHarmed() {
+		next := &r.heir.recovery
+		next.mu.Lock()
+		defer next.mu.Unlock()
+		r.lost.obstacle, next.harmedSave = "its last save has a harmed background job", r.digest
+	}
 	return nil
+}
+
+// checkWorthwhile ends a loop of recoveries in which each new sandbox would be interrupted for the same fault.
+func (r *recovery) checkWorthwhile(ctx context.Context, old *Sandbox) error {
+	if r.harmedSave == "" || r.key != "" {
+		return nil
+	}
+	info, err := old.Get(ctx)
+	if err == nil && info.State != api.Sandbox_LOST && info.Saved.GetDigest() == r.harmedSave {
+		return api.Errorf(api.Invalid, "the last save of sandbox %s has a harmed background job, so another recovery would be interrupted too; "+
+			"go on in this sandbox, or drop the rollout", old.ID)
+	}
+	return err
 }
 
 func (r *recovery) fork(ctx context.Context, old *Sandbox, how Recovery, exposed bool) (string, error) {

@@ -84,7 +84,7 @@ func isClosed(c <-chan struct{}) bool {
 	}
 }
 
-// replay begins the calls in the order in which they took effect, each after what its caller had seen of commands.
+// replay begins the calls in the order in which they took effect, each after what its caller had seen of commands and files.
 func replay(ctx context.Context, heir *Sandbox, lost *losses, queue time.Duration) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
@@ -98,7 +98,13 @@ func replay(ctx context.Context, heir *Sandbox, lost *losses, queue time.Duratio
 	}
 	awaitBefore := func(moment uint64) error {
 		for ; len(seen) > 0 && seen[0].at < moment; seen = seen[1:] {
-			if err := command(seen[0].command).compare(ctx, heir, seen[0]); err != nil {
+			var err error
+			if read := seen[0].read; read != nil {
+				err = read.await(ctx, heir, queue)
+			} else {
+				err = command(seen[0].command).compare(ctx, heir, seen[0])
+			}
+			if err != nil {
 				return err
 			}
 		}

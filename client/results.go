@@ -8,8 +8,5 @@ import (
 
 // StatResult is Stat for a path that may be scored, whatever the client accepts.
 func (s *Sandbox) StatResult(ctx context.Context, path string) (*api.FileInfo, error) {
-	req := s.pathRequest(path)
-	req.AcceptInterrupted = false
-	res, err := guestCall(ctx, s, s.client.Guest.Stat, req)
-	return res.GetInfo(), err
+	return s.stat(ctx, path, false)
 }

@@ -5,6 +5,7 @@ import (
 	"context"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/forkyard/forkyard/api"
 )
@@ -46,7 +47,7 @@ func (c *Client) Sandbox(id string) *Sandbox { return c.SandboxAt(id, 0) }
 func (c *Client) SandboxAt(id string, generation uint64) *Sandbox {
 	s := &Sandbox{ID: id, handle: &handle{client: c, generation: generation}}
 	if !c.withoutRecovery {
-		s.history = &history{surplus: &c.surplus}
+		s.history = &history{surplus: &c.surplus, changedAt: time.Now()}
 	}
 	return s
 }
@@ -173,7 +174,7 @@ func changeCall[Req any](ctx context.Context, s *Sandbox, method func(context.Co
 		return err
 	})
 	res, err := guestCall(ctx, s, method, req)
-	s.history.noteAnswer(call, res.GetGeneration(), res.GetNumber())
+	s.history.noteAnswer(call, res.GetGeneration(), res.GetNumber(), res.GetFirstNumber())
 	return res, s.history.end(call, nil, err)
 }
 

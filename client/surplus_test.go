@@ -11,7 +11,7 @@ func TestHandlesShareOneBoundOnWhatTheyRemember(t *testing.T) {
 	write := func(data []byte) *history {
 		h, target := &history{surplus: shared}, &api.Target{Generation: 1}
 		_, call := h.begin(t.Context(), &api.WriteFileRequest{Target: target, Data: data}, target, nil)
-		h.noteAnswer(call, 1, 1)
+		h.noteAnswer(call, 1, 1, 0)
 		_ = h.end(call, nil, nil)
 		return h
 	}

@@ -54,7 +54,7 @@ func (h *Host) change(ctx context.Context, target *api.Target, fn func(context.C
 		defer in.followers().Overtake(time.Now())
 		return fn(ctx, in)
 	})
-	return &api.GuestResponse{Generation: generation, Number: *number}, err
+	return &api.GuestResponse{Generation: generation, Number: number.Own, FirstNumber: number.First}, err
 }
 
 // events passes a command's events on while this host may answer. awaited says that the caller only waits for its end,
@@ -113,7 +113,7 @@ func (g guest) Exec(ctx context.Context, req *api.ExecRequest, out *connect.Serv
 		var exit *api.ExecEvent
 		err := in.Commands().Exec(ctx, req, func(event *api.ExecEvent) error {
 			if started := event.GetStarted(); started != nil {
-				started.Number = *number
+				started.Number, started.FirstNumber = number.Own, number.First
 				req.Stdin = nil // the sandbox has it now, in a pool that is bounded
 			}
 			if event.GetExit() == nil {

@@ -11,6 +11,7 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/forkyard/forkyard/api"
 	"github.com/forkyard/forkyard/client"
@@ -146,6 +147,68 @@ func TestRecover(t *testing.T) {
 		}
 	})
 
+	// CF-3
+	t.Run("WaitsForTheFileThatItsCallerHadSeen", func(t *testing.T) {
+		for name, look := range map[string]func(*client.Sandbox){
+			"a read":    func(box *client.Sandbox) { must(box.Read(ctx, "/done/file"))(t) },
+			"a stat":    func(box *client.Sandbox) { must(box.Stat(ctx, "/done"))(t) },
+			"a listing": func(box *client.Sandbox) { must(box.ListDir(ctx, "/done"))(t) },
+			"a failure": func(box *client.Sandbox) {
+				_, err := box.Stat(ctx, "/begun")
+				wantKind(t, "a stat", err, api.NotFound)
+			},
+		} {
+			box := create(t)
+			sh(t, box, "mkdir /begun; touch /begun/file; (sleep 1; printf a >>/log; mv /begun /done) >&- 2>&- &")
+			for { // through another handle, so that the replay has no passing state to catch
+				if _, err := c.Sandbox(box.ID).Stat(ctx, "/done"); api.KindOf(err) != api.NotFound {
+					break
+				}
+				time.Sleep(50 * time.Millisecond)
+			}
+			look(box)
+			sh(t, box, "printf b >>/log")
+			for range 2 {
+				heir, _, err := box.Recover(ctx, replay)
+				check(t, err)
+				box = heir
+			}
+			if text := must(box.Read(ctx, "/log"))(t); string(text) != "ab" {
+				t.Errorf("after %s its log is %q", name, text)
+			}
+			check(t, box.Destroy(ctx))
+		}
+	})
+
+	t.Run("ComparesWhatItsCallerHadRead", func(t *testing.T) {
+		for name, read := range map[string]func(*client.Sandbox) error{
+			"a read":     func(box *client.Sandbox) error { return box.Download(ctx, "/tmp/name", io.Discard) },
+			"an archive": func(box *client.Sandbox) error { return box.ReadArchive(ctx, "/tmp", io.Discard) },
+		} {
+			box := create(t)
+			sh(t, box, "domainname >/tmp/name")
+			check(t, read(box))
+			heir, _, err := box.Recover(ctx, client.Recovery{Replay: true, Queue: 5 * time.Second})
+			if !errors.Is(err, client.ErrDiverged) {
+				t.Fatalf("%s gives %v", name, err)
+			}
+			check(t, heir.Destroy(ctx))
+		}
+	})
+
+	// CF-4
+	t.Run("ListsNoRetriedCallThatWasSaved", func(t *testing.T) {
+		box, req := create(t), &api.ExecRequest{Script: "printf a >>/log", Target: &api.Target{Key: "once"}}
+		must(c.Sandbox(box.ID).Exec(ctx, req, client.Output{}))(t) // the try whose answer is lost
+		must(box.Exec(ctx, req, client.Output{}))(t)
+		check(t, box.Pause(ctx))
+		heir, lost, err := box.Recover(ctx, replay)
+		if err != nil || len(lost) > 0 {
+			t.Fatalf("it has lost %v, and gives %v", lost, err)
+		}
+		wantOutput(t, heir, "cat /log", "a")
+	})
+
 	t.Run("RefusesAReplayIfACallerMayHaveGoneOn", func(t *testing.T) {
 		box := withCancelledCall(t)
 		must(box.Read(ctx, "/etc/passwd"))(t)
@@ -185,5 +248,29 @@ func TestRecover(t *testing.T) {
 		check(t, err)
 		wantKind(t, "the open call", <-open, api.SandboxLost)
 		wantOutput(t, heir, "printf b >>/log; cat /log", "ab")
+	})
+
+	// CF-5
+	t.Run("EndsALoopIfTheSaveHasAHarmedJob", func(t *testing.T) {
+		box := must(c.Create(ctx, "base", client.Options{Host: "host1"}))(t)
+		sh(t, box, "while :; do sleep 0.05; done >&- 2>&- &")
+		daemon := c.Part("host1", "daemon")
+		check(t, syscall.Kill(daemon, syscall.SIGSTOP))
+		time.Sleep(4 * time.Second)
+		check(t, syscall.Kill(daemon, syscall.SIGCONT))
+		_, err := box.Read(ctx, "/etc/passwd")
+		wantKind(t, "a read", err, api.Interrupted)
+		must(box.Snapshot(ctx))(t)
+
+		heir, _, err := box.Recover(ctx, replay)
+		if !errors.Is(err, client.ErrDiverged) {
+			t.Errorf("a replay gives %v", err)
+		}
+		_, err = heir.Read(ctx, "/etc/passwd")
+		wantKind(t, "the new sandbox's first read", err, api.Interrupted)
+		_, _, err = heir.Recover(ctx, client.Recovery{})
+		wantKind(t, "a second recovery", err, api.Invalid)
+		must(heir.Read(ctx, "/etc/passwd"))(t)
+		check(t, heir.Destroy(ctx))
 	})
 }

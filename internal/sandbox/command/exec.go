@@ -55,8 +55,11 @@ func (t *Table) Exec(ctx context.Context, req *api.ExecRequest, send func(*api.E
 			}
 			done()
 			c = t.find(id)
-		} else if err := t.Sandbox.Wake(ctx); err != nil {
-			return err
+		} else {
+			if err := t.Sandbox.Wake(ctx); err != nil {
+				return err
+			}
+			t.recall(ctx, execKey(id))
 		}
 		if c == nil || !c.Keyed {
 			return resultForgotten(id)

@@ -2,6 +2,7 @@ package command
 
 import (
 	"context"
+	"slices"
 	"sync/atomic"
 
 	"github.com/forkyard/forkyard/api"
@@ -13,9 +14,12 @@ import (
 
 type numberKey struct{}
 
-// Numbered returns a context for one call, and where its number will be. That stays zero if the call fails or is a repeat.
-func Numbered(ctx context.Context) (context.Context, *uint64) {
-	number := new(uint64)
+// A Number is that of one call. Own is zero if it has failed or is a repeat. First is as api.GuestResponse.FirstNumber.
+type Number struct{ Own, First uint64 }
+
+// Numbered returns a context for one call, and where its number will be.
+func Numbered(ctx context.Context) (context.Context, *Number) {
+	number := new(Number)
 	return context.WithValue(ctx, numberKey{}, number), number
 }
 
@@ -23,14 +27,53 @@ func Numbered(ctx context.Context) (context.Context, *uint64) {
 type Numbers struct {
 	last atomic.Uint64
 	// formerOwner and formerCount are from the saved table.
-	formerOwner string
-	formerCount uint64
+	formerOwner  string
+	formerCount  uint64
+	formerHarmed bool
+	// latest has the numbers of the latest keys, and no other key has had a higher one than older. Table.mu guards both.
+	latest []numberedKey
+	older  uint64
 }
 
+type numberedKey struct{ hash, number uint64 }
+
 // give is for a call that has just changed the sandbox, and still keeps captures out.
-func (n *Numbers) give(ctx context.Context, at level.Level) {
-	if number, ok := ctx.Value(numberKey{}).(*uint64); ok && at >= level.Four {
-		*number = n.last.Add(1)
+func (n *Numbers) give(ctx context.Context, at level.Level) uint64 {
+	number, ok := ctx.Value(numberKey{}).(*Number)
+	if !ok || at < level.Four {
+		return 0
+	}
+	number.Own = n.last.Add(1)
+	return number.Own
+}
+
+// rememberLocked is for a call with a key, and what give has returned.
+func (n *Numbers) rememberLocked(hash, number uint64) {
+	if n.latest = append(n.latest, numberedKey{hash, number}); len(n.latest) > keptKeys {
+		n.older, n.latest = max(n.older, n.latest[0].number), n.latest[1:]
+	}
+}
+
+// recall is for a repeat whose first try may have yet to be given its number.
+func (t *Table) recall(ctx context.Context, key string) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if hash := hashKey(key); slices.Contains(t.keys, hash) {
+		t.Numbers.recallLocked(ctx, hash)
+	}
+}
+
+// recallLocked is for a repeat of one of the table's keys.
+func (n *Numbers) recallLocked(ctx context.Context, hash uint64) {
+	number, ok := ctx.Value(numberKey{}).(*Number)
+	if !ok {
+		return
+	}
+	number.First = n.older
+	for _, key := range n.latest {
+		if key.hash == hash {
+			number.First = key.number
+		}
 	}
 }
 
@@ -39,12 +82,13 @@ func (n *Numbers) Skip() { n.last.Add(1) }
 
 // StartedFrom describes the state that the sandbox was last restored from.
 func (n *Numbers) StartedFrom() *api.SavedCalls {
-	return &api.SavedCalls{Sandbox: n.formerOwner, Count: n.formerCount}
+	return &api.SavedCalls{Sandbox: n.formerOwner, Count: n.formerCount, Harmed: n.formerHarmed}
 }
 
 func (n *Numbers) restore(saved *CommandTable, owner string) {
-	n.formerOwner, n.formerCount = saved.GetOwner(), saved.GetCalls()
+	n.formerOwner, n.formerCount, n.formerHarmed = saved.GetOwner(), saved.GetCalls(), len(saved.GetMarks()) > 0
 	if n.formerOwner == owner {
 		n.last.Store(n.formerCount)
+		n.older = n.formerCount
 	}
 }

@@ -277,6 +277,7 @@ func (t *Table) once(ctx context.Context, key string, f func() error) (err error
 		}
 	}
 	if slices.Contains(t.keys, hash) {
+		t.Numbers.recallLocked(ctx, hash)
 		return nil
 	}
 	t.claimed[hash] = true
@@ -287,7 +288,7 @@ func (t *Table) once(ctx context.Context, key string, f func() error) (err error
 	if err == nil {
 		t.ageKeysLocked()
 		t.keys = append(t.keys, hash)
-		t.Numbers.give(ctx, t.Level)
+		t.Numbers.rememberLocked(hash, t.Numbers.give(ctx, t.Level))
 	}
 	t.notifyLocked()
 	return err

@@ -1,6 +1,7 @@
 """`recover`, on sandboxes whose hosts are well. bugs/test_silent_host.py has those whose hosts are not."""
 
 import asyncio
+import contextlib
 import pickle
 
 import pytest
@@ -243,6 +244,95 @@ async def test_a_replay_in_which_that_output_differs_or_never_comes_is_raised(bo
         break
     with pytest.raises(Diverged, match="another stdout"):
         await box.recover(replay=True, queue=5)
+
+
+async def exists(look):
+    with contextlib.suppress(NotFound):
+        return await look() is not None
+    return False
+
+
+# CF-3
+@pytest.mark.parametrize("way", ["read", "stat", "listdir", "download", "until it is gone"])
+@pytest.mark.parametrize("then", ["an answered call", "a call after the recovery"])
+async def test_a_replay_waits_for_the_file_that_its_caller_had_seen(box, way, then, tmp_path):
+    await box.exec("mkdir /begun; touch /begun/file; (sleep 1; printf a >>/log; mv /begun /done) >&- 2>&- &")
+    onlooker = pickle.loads(pickle.dumps(box))  # so that the replay has no passing state to catch
+    while not await exists(lambda: onlooker.stat("/done")):
+        await asyncio.sleep(0.05)
+    looks = {
+        "read": lambda: box.read("/done/file"),
+        "stat": lambda: box.stat("/done"),
+        "listdir": lambda: box.listdir("/done"),
+        "download": lambda: box.download("/done", tmp_path),
+    }
+    assert await exists(looks.get(way, lambda: box.stat("/begun"))) == (way in looks)
+    if then == "an answered call":
+        await box.exec("printf b >>/log")
+    for _ in range(2):
+        box = await box.recover(replay=True)
+    if then != "an answered call":
+        await box.exec("printf b >>/log")
+    assert await box.read("/log") == b"ab"
+
+
+async def test_a_replay_waits_for_each_answer_of_a_polled_file(box):
+    """The last answer is also the one that the file gives before the job has begun."""
+    job = "[ $(domainname) = %s ] || sleep 1000; touch /lock; until [ -e /tmp/seen ]; do sleep 0.05; done; rm /lock"
+    await box.exec(f"({job % box.id}) >&- 2>&- &")
+    while not await exists(lambda: box.stat("/lock")):
+        await asyncio.sleep(0.05)
+    await pickle.loads(pickle.dumps(box)).write("/tmp/seen", "")  # this handle does not notice a last call
+    while await exists(lambda: box.stat("/lock")):
+        await asyncio.sleep(0.05)
+    with pytest.raises(Diverged, match="Stat /lock"):
+        await box.recover(replay=True, queue=5)
+
+
+@pytest.mark.parametrize("differs", ["a count", "the time", "before the save"])
+async def test_a_replay_compares_what_its_caller_had_read(labels, differs):
+    async with forkyard.AsyncClient(replay_ignores=forkyard.TIMES_AND_ADDRESSES) as yard:
+        box = await yard.create("base", labels=labels)
+        again = "4 passed in 2.5s" if differs == "the time" else "5 passed in 1.5s"
+        await box.exec(f"if [ $(domainname) = {box.id} ]; then echo 4 passed in 1.5s; else echo {again}; fi >/report")
+        await box.read("/report")
+        if differs == "before the save":
+            await box.remove("/report")
+            await box.pause()
+        (outcome,) = await asyncio.gather(box.recover(replay=True, queue=5), return_exceptions=True)
+        await yard.destroy(labels=labels)
+        assert isinstance(outcome, Diverged if differs == "a count" else forkyard.AsyncSandbox)
+
+
+async def test_reads_too_many_to_remember_refuse_a_replay(box, monkeypatch):
+    monkeypatch.setattr("forkyard._history._MOST_READS", 2)
+    for path in "/etc", "/etc", "/etc", "/usr":
+        await box.stat(path)
+    box = await box.recover(replay=True)
+    await box.stat("/tmp")
+    with pytest.raises(Diverged, match="too many"):
+        await box.recover(replay=True)
+
+
+# CF-4
+@pytest.mark.parametrize("what", ["a command", "a write"])
+@pytest.mark.parametrize("saved", ["after the retry", "before the retry", "never"])
+async def test_a_retried_call_is_lost_only_if_the_save_lacks_it(box, what, saved):
+    async def call(handle):
+        if what == "a command":
+            return await handle.exec("mkdir /made", key="once")
+        return await handle._call("Guest/MakeDir", 0, "once", path="/made")
+
+    await call(pickle.loads(pickle.dumps(box)))  # the try whose answer is lost
+    if saved == "before the retry":
+        await box.pause()
+        await box.write("/between", "")
+    await call(box)
+    if saved == "after the retry":
+        await box.pause()
+    heir = await box.recover(replay=saved != "never")
+    assert sum("/made" in lost.description for lost in heir.lost_calls) == (saved == "never")
+    assert await exists(lambda: heir.stat("/made")) == (saved != "never")
 
 
 @pytest.mark.parametrize("then", ["a read", "a call during the recovery"])

@@ -8,22 +8,27 @@ from __future__ import annotations
 
 import itertools
 import re
+import stat
+import time
 import weakref
 import zlib
 from collections import deque
 from dataclasses import dataclass, field, replace
 
 from ._wire import Message
-from .errors import ForkyardError, Interrupted, Invalid, SandboxLost, Unavailable
+from .errors import ForkyardError, Interrupted, Invalid, NotFound, SandboxLost, Unavailable
 from .types import LostCall
 
-EXEC = "Guest/Exec"
+EXEC, READ = "Guest/Exec", "Guest/ReadFile"
+#: The other calls that tell of files, and the errors by which all of these do.
+LOOKS, READ_ERRORS = frozenset(("Guest/Stat", "Guest/ListDir")), (NotFound, Invalid)
 #: The other calls that change a sandbox.
 CHANGES = frozenset(
     f"Guest/{name}" for name in ("Input", "Signal", "Resize", "WriteFile", "WriteArchive", "MakeDir", "Remove", "Move")
 )
 #: A handle forgets its oldest calls beyond these.
 _MOST_CALLS, _MOST_BYTES = 4096, 16 << 20
+_MOST_READS = 1024
 #: Each handle may remember its allowance. Calls beyond that share the client's surplus.
 _ALLOWANCE, _MOST_SURPLUS, _CALL_OVERHEAD = 64 << 10, 256 << 20, 1 << 10
 _PAYLOADS = ("data", "tar", "stdin", "script")
@@ -47,6 +52,8 @@ class Call:
     ended: int = 0
     #: Zero if the host gave none, as for a repeat.
     number: int = 0
+    #: For a repeat, the highest number that its first try can have had. Zero is unknown.
+    first: int = 0
     #: Whether its caller has had an answer that stands, and the error if that was one.
     is_answered: bool = False
     error: type[ForkyardError] | None = None
@@ -56,6 +63,10 @@ class Call:
     @property
     def size(self) -> int:
         return sum(len(self.request.get(name, "")) for name in _PAYLOADS)
+
+    def has_begun_before(self, saved: int) -> bool:
+        """Whether a state with that count is from after it began. A key that its caller chose may be far older."""
+        return 0 < (self.number or (0 if "checkKey" in self.request else self.first)) <= saved
 
     def end(self, error: BaseException | None) -> None:
         self.ended, self.is_lost = next(_ticks), isinstance(error, SandboxLost)
@@ -96,6 +107,29 @@ class Progress:
     at: int = field(default_factory=_ticks.__next__)
 
 
+@dataclass(frozen=True, slots=True)
+class Read:
+    """What a caller has learnt of a path. It may have been waiting for a background job in that way."""
+
+    method: str
+    request: Message
+    generation: int
+    #: A length and a checksum, or the error.
+    answer: tuple[int, int] | type[ForkyardError]
+    #: How many seconds had passed since the caller's last change, or the last end of a command.
+    seconds: float
+    at: int = field(default_factory=_ticks.__next__)
+
+
+def summarize(answer: Message) -> tuple[int, int]:
+    """Is for a stat or a listing. It leaves out times, and the sizes of directories, which differ in any replay."""
+    infos, total = [answer["info"]] if "info" in answer else answer.get("entries", ()), 0
+    for info in infos:
+        size = None if stat.S_ISDIR(info.get("mode", 0)) else info.get("size")
+        total += hash((size, *map(info.get, ("name", "link", "mode", "uid", "gid"))))
+    return len(infos), total
+
+
 def compile_ignored(pattern: str | None) -> re.Pattern[bytes] | None:
     try:
         return re.compile(pattern.encode()) if pattern else None
@@ -116,7 +150,7 @@ class Losses:
     calls: list[LostCall] = field(default_factory=list)
     #: The calls to make again, in their order, and what to wait for between them.
     replay: list[Call] = field(default_factory=list)
-    seen: list[Ending | Progress] = field(default_factory=list)
+    seen: list[Ending | Progress | Read] = field(default_factory=list)
     #: Why a replay could not give the same state, if it could not.
     obstacle: str = ""
 
@@ -151,6 +185,11 @@ class History:
         self._seen: deque[Ending | Progress] = deque()
         # By command, what has been seen since the last call began.
         self._progress: dict[str, Progress] = {}
+        self.reads: deque[Read] = deque()
+        # When the last change or save began, and when the last read that was given up had ended.
+        self._changed = self._forgotten_read = 0
+        # The time of that change, or of the last end of a command.
+        self._changed_at = time.monotonic()
         self._bytes = 0
         # These numbers are of that generation.
         self._generation = self._latest = self._forgotten = 0
@@ -169,6 +208,7 @@ class History:
             self._add_seen(self._progress.pop(command))
         call = Call(method, target["key"], request, target["generation"], self._latest)
         self._calls.append(call)
+        self._changed, self._changed_at = call.began, time.monotonic()
         self._bytes += call.size
         while self._bytes > _MOST_BYTES or len(self._calls) > _MOST_CALLS:
             self.give_up_through(self._calls[0].began)
@@ -187,6 +227,7 @@ class History:
     def note_answer(self, call: Call, answer: Message) -> None:
         call.generation = int(answer.get("generation", 0))
         call.number = call.number or int(answer.get("number", 0))
+        call.first = call.first or int(answer.get("firstNumber", 0))
         self._enter(call.generation)
         if call.generation == self._generation:
             self._latest = max(self._latest, call.number)
@@ -194,6 +235,21 @@ class History:
     def note_ending(self, ending: Ending) -> None:
         self._progress.pop(ending.command, None)
         self._add_seen(ending)
+        self._changed_at = time.monotonic()
+
+    def note_read(
+        self, method: str, request: Message, generation: int, answer: tuple[int, int] | type[ForkyardError]
+    ) -> None:
+        """Leaves out one that has told nothing new since the last change."""
+        self._enter(generation)
+        for old in itertools.takewhile(lambda read: read.at > self._changed, reversed(self.reads)):
+            if (old.method, old.request, old.generation) == (method, request, generation):
+                if old.answer == answer:
+                    return
+                break
+        self.reads.append(Read(method, request, generation, answer, time.monotonic() - self._changed_at))
+        if len(self.reads) > _MOST_READS:
+            self._forgotten_read = self.reads.popleft().at
 
     def note_progress(self, progress: Progress) -> None:
         before = self._progress.get(progress.command)
@@ -208,8 +264,13 @@ class History:
             self.give_up_through(next((call.began for call in self._calls if call.began > at), at))
 
     def mark(self) -> int:
-        """Returns the present moment, for `forget_before`."""
+        """Returns the present moment."""
         return next(_ticks)
+
+    def note_save(self) -> int:
+        """Is `mark` for a save that is about to begin."""
+        self._changed, self._changed_at = self.mark(), time.monotonic()
+        return self._changed
 
     def forget_before(self, mark: int) -> None:
         """Is for a save that began after that mark."""
@@ -218,6 +279,10 @@ class History:
         while self._seen and self._seen[0].at < mark:
             self._seen.popleft()
         self._progress = {command: last for command, last in self._progress.items() if last.at > mark}
+        while self.reads and self.reads[0].at < mark:
+            self.reads.popleft()
+        if self._forgotten_read < mark:
+            self._forgotten_read = 0
 
     def _drop_oldest(self) -> Call:
         self._bytes -= self._calls[0].size
@@ -225,7 +290,7 @@ class History:
 
     def _enter(self, generation: int) -> None:
         if generation > self._generation:
-            self._generation, self._latest, self._forgotten = generation, 0, 0
+            self._generation, self._latest, self._forgotten, self._forgotten_read = generation, 0, 0, 0
 
     def _left(self, calls: list[Call], unanswered: set[int]) -> tuple[set[str], str]:
         """Returns the keys of the calls that their callers will repeat, and an obstacle if one of them is in doubt.
@@ -258,12 +323,12 @@ class History:
         }
         unanswered = {id(call) for call in calls if not call.is_answered and call.key not in trusted}
         left, found.obstacle = self._left(calls, unanswered)
-        saved_began = max((call.began for call in calls if 0 < call.number <= saved), default=0)
+        saved_began = max((call.began for call in calls if call.has_begun_before(saved)), default=0)
 
         numbers, unnumbered = set(), 0
         for call in sorted(calls, key=lambda call: (call.number or call.after + 0.5, call.began)):
             is_left = call.key in left or call.request.get("command") in left
-            if 0 < call.number <= saved or (not call.number and 0 < call.ended < saved_began):
+            if 0 < (call.number or call.first) <= saved or (not call.number and 0 < call.ended < saved_began):
                 if is_left:
                     found.obstacle = f"the saved state has begun a call that got no answer: {call}"
                 continue
@@ -280,6 +345,10 @@ class History:
             if not is_left:
                 found.replay.append(call)
         self._add_waits(found, generation, (running | {call.key for call in found.replay}) - left, saved_began)
+        found.seen += (read for read in self.reads if read.at > saved_began and read.generation in (0, generation))
+        found.seen.sort(key=lambda seen: seen.at)
+        if self._forgotten_read > saved_began:
+            found.obstacle = "its caller's reads were too many to remember"
         if self._forgotten > saved:
             found.add_unknown("earlier calls, which were too many or too large to remember")
         elif (missing := max(numbers, default=saved) - saved - len(numbers) - unnumbered) > 0:
@@ -289,7 +358,7 @@ class History:
     def _add_waits(self, found: Losses, generation: int, commands: set[str], saved_began: int) -> None:
         """Adds what the callers have seen of those commands. The saved state is from after that moment."""
         latest = [replace(last, is_unknown=False) for last in self._progress.values()]  # no call has overtaken these
-        for seen in sorted([*self._seen, *latest], key=lambda seen: seen.at):
+        for seen in (*self._seen, *latest):
             if seen.command not in commands or seen.generation not in (0, generation):
                 continue
             if isinstance(seen, Ending) or (seen.at > saved_began and not seen.is_unknown):

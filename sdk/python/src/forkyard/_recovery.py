@@ -7,10 +7,11 @@ import re
 import sys
 import time
 from collections import deque
+from contextlib import suppress
 from dataclasses import replace
 from typing import TYPE_CHECKING, Any
 
-from ._history import EXEC, Call, Ending, Losses, Progress, checksum
+from ._history import EXEC, READ, READ_ERRORS, Call, Ending, Losses, Progress, Read, checksum
 from ._transport import new_key
 from ._wire import Message, duration, present
 from .command import AsyncCommand
@@ -69,6 +70,8 @@ class Recovery:
         self.has_forwarded = self.has_changed_network = False
         self._key = ""
         self._digest = ""
+        # The digest of the state that a recovery has given this sandbox, if that has a harmed background job.
+        self._harmed_save = ""
         self._task: asyncio.Task[AsyncSandbox] | None = None
         self._replays = False
 
@@ -107,11 +110,14 @@ class Recovery:
         return self.heir
 
     async def _recover(self, old: AsyncSandbox, replay: bool, queue: float) -> AsyncSandbox:
+        await self._check_worthwhile(old)
         heir = await self._replace(old, replay, queue)
         digest = self._digest
         listing = await heir._list_commands()
         losses = _losses(old, heir, listing)
         heir.lost_calls = losses.calls
+        if listing.get("startedFrom", {}).get("harmed"):
+            losses.obstacle, heir._recovery._harmed_save = "its last save has a harmed background job", digest
         for replays_left in reversed(range(_REPLAYS if replay else 0)):
             if losses.obstacle:
                 raise Diverged(f"sandbox {old.id} cannot be replayed: {losses.obstacle}")
@@ -129,6 +135,17 @@ class Recovery:
                 if spoilt._digest != digest:  # it was saved in the midst of the replay
                     raise
         return heir
+
+    async def _check_worthwhile(self, old: AsyncSandbox) -> None:
+        """Ends a loop of recoveries in which each new sandbox would be interrupted for the same fault."""
+        if not self._harmed_save or self._key:
+            return
+        info = await old.info()
+        if info.state != "lost" and info.saved.digest == self._harmed_save:
+            raise Invalid(
+                f"the last save of sandbox {old.id} has a harmed background job, so another recovery would be "
+                "interrupted too; go on in this sandbox, or drop the rollout"
+            )
 
     async def _replace(self, old: AsyncSandbox, replay: bool, queue: float) -> AsyncSandbox:
         replaces = {"sandbox": old.id, "generation": old.generation, "forwarded": self.has_forwarded}
@@ -159,7 +176,7 @@ def _losses(old: AsyncSandbox, heir: AsyncSandbox, listing: Message) -> Losses:
 
 
 class _Replay:
-    """Begins the calls in the order in which they took effect, each after what its caller had seen of commands."""
+    """Begins the calls in the order in which they took effect, each after what its caller had seen before it."""
 
     def __init__(self, heir: AsyncSandbox, queue: float) -> None:
         self._heir, self._queue = heir, queue
@@ -211,12 +228,33 @@ class _Replay:
             await task
         self._following[call.key] = command, task
 
-    async def _await(self, seen: Ending | Progress) -> None:
+    async def _await(self, seen: Ending | Progress | Read) -> None:
+        if isinstance(seen, Read):
+            return await self._await_read(seen)
         if seen.command not in self._following:
             command = AsyncCommand(self._heir, seen.command)
             self._following[seen.command] = command, asyncio.create_task(command.wait(on_stdout=_discard))
         name = self._names.get(seen.command, f"command {seen.command}")
         await (self._await_end(seen, name) if isinstance(seen, Ending) else self._await_output(seen, name))
+
+    async def _await_read(self, read: Read) -> None:
+        """Makes it until it gives what it gave. The heir remembers only that answer, as its caller saw no other."""
+        heir, deadline = self._heir, time.monotonic() + _SLOWEST * read.seconds + self._queue
+        while True:
+            probe = type(heir)(heir._client, heir.id)
+            probe.generation, probe.host = heir.generation, heir.host
+            with suppress(*READ_ERRORS):
+                if read.method == READ:
+                    async for _ in probe._read_pieces(**read.request):
+                        pass
+                else:
+                    await probe._call(read.method, **read.request)
+            if any(now.request == read.request and now.answer == read.answer for now in probe._history.reads):
+                return heir._history.note_read(read.method, read.request, heir.generation, read.answer)
+            if time.monotonic() > deadline:
+                name = f"{read.method.removeprefix('Guest/')} {read.request.get('path', '')}"
+                raise Diverged(f"the replay of {name} has not given what its caller had seen")
+            await asyncio.sleep(0.01)
 
     async def _await_output(self, progress: Progress, name: str) -> None:
         command, task = self._following[progress.command]

@@ -12,7 +12,7 @@ from typing import TYPE_CHECKING, Any, TypeVar
 
 from . import _copy, _grading, _input, _wire
 from ._bounds import encode_bound
-from ._history import CHANGES, History
+from ._history import CHANGES, LOOKS, READ, READ_ERRORS, History, checksum, summarize
 from ._input import Input
 from ._keys import key_or_new
 from ._recovery import QUEUE, OpenCall, Recovery
@@ -47,6 +47,8 @@ Strings = Mapping[str, str]
 Egress = bool | Sequence[str]
 
 _WRITE_SIZE = 4 << 20
+#: `replay_ignores` applies to reads up to this size.
+_SEARCHED_SIZE = 4 << 20
 # A host gives a save this long. Leaving sooner would cancel a large one at every try.
 _SAVE_SECONDS = 300
 #: A healthy cluster answers these at once. A sandbox can make the others slow, by a large tree or an unread pipe.
@@ -304,25 +306,35 @@ class AsyncSandbox(Uncopied):
         if length == 0:  # to a host that means all, but the file must be there
             async for _ in self._read_pieces(path, offset, 1, container):
                 pass
-        done, checksum, attempts = 0, 0, self._transport.attempts()
+        done, crc, attempts = 0, 0, self._transport.attempts()
+        asked: Message = {"path": path, "offset": offset, "length": length, "container": container}
+        ignored, kept = self._transport.settings.replay_ignores, bytearray()
         target = self._target() | present(container=container)
         while length is None or done < length:
             request = present(target=target, offset=offset + done, length=length and length - done)
-            request |= {"received": done, "checksum": checksum} | paths(path=path)
+            request |= {"received": done, "checksum": crc} | paths(path=path)
             try:
                 with self._noting_loss(target):
                     async with aclosing(self._transport.stream("Guest/ReadFile", request)) as pieces:
                         while True:
                             with self._counting_delay("Guest/ReadFile"), self._open_call():
                                 if (piece := await anext(pieces, None)) is None:
-                                    return
+                                    break
                             target["generation"] = self._observe(piece) or target["generation"]
                             if data := base64.b64decode(piece.get("data", "")):
                                 attempts.progressed()  # a repeat sends empty pieces while it checks what we have
-                            done, checksum = done + len(data), piece.get("checksum", 0)
+                            done, crc = done + len(data), piece.get("checksum", 0)
+                            if ignored and done <= _SEARCHED_SIZE:
+                                kept += data
                             yield data
+                break
             except Unavailable as error:
                 await attempts.failed(error)
+            except READ_ERRORS as error:
+                self._history.note_read(READ, asked, target["generation"], type(error))
+                raise
+        answer = checksum(kept, ignored) if len(kept) == done else (done, crc)
+        self._history.note_read(READ, asked, target["generation"], answer)
 
     async def write(
         self,
@@ -389,7 +401,7 @@ class AsyncSandbox(Uncopied):
         A call with the same `key` returns the same snapshot.
         """
         labels = {**self._client._run_labels, **(labels or {})}
-        began = self._history.mark()
+        began = self._history.note_save()
         answer = await self._call("Yard/TakeSnapshot", _SAVE_SECONDS, key, labels=labels or None, ttl=duration(ttl))
         if key is None:  # a key may have found an earlier one
             self._history.forget_before(began)
@@ -452,11 +464,13 @@ class AsyncSandbox(Uncopied):
         port. Its `lost_calls` are those of this handle that the state lacks. This handle's open calls then raise
         SandboxLost, and another `recover` returns the same sandbox. Leaving `async with` destroys that too.
         The keys of commands that had ended before the save stay behind, so a repeat in the new sandbox runs again.
+        A save with a harmed background job is not replayed, and going back to it once more is Invalid, unless the
+        sandbox is lost.
 
         Args:
-            replay: Make the lost calls again, and raise Diverged if an exit code or an output differs. The last ones
-                that got no answer are left for you to repeat. It is Invalid for a sandbox that has had a network,
-                a service or a forwarded port.
+            replay: Make the lost calls again, and raise Diverged if an exit code, an output or a read differs. The
+                last ones that got no answer are left for you to repeat. It is Invalid for a sandbox that has had a
+                network, a service or a forwarded port.
             queue: Seconds to wait for capacity before raising Refused.
         """
         return await self._recovery.run(self, replay, queue)
@@ -481,7 +495,8 @@ class AsyncSandbox(Uncopied):
         """A call that carries on earlier ones gives their `generation`, as a resume may have moved the handle's."""
         target = self._target(key) | {"generation": generation or self.generation}
         self._recovery.has_changed_network |= fields.get("network") is not None
-        call = self._history.begin(method, target, dict(fields)) if method in CHANGES else None
+        asked = dict(fields)
+        call = self._history.begin(method, target, asked) if method in CHANGES else None
         target |= present(container=fields.pop("container", None))
         try:
             with self._noting_loss(target), self._counting_delay(method), self._open_call():
@@ -489,11 +504,15 @@ class AsyncSandbox(Uncopied):
         except BaseException as error:
             if call:
                 call.end(error)
+            if method in LOOKS and isinstance(error, READ_ERRORS):
+                self._history.note_read(method, asked, target["generation"], type(error))
             raise
         if call:
             self._history.note_answer(call, answer)
             call.end(None)
-        self._observe(answer)
+        generation = self._observe(answer)
+        if method in LOOKS:
+            self._history.note_read(method, asked, generation, summarize(answer))
         return answer
 
     def _observe(self, answer: Message) -> int:

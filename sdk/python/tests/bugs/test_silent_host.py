@@ -8,7 +8,7 @@ import time
 
 import pytest
 
-from forkyard import AsyncClient, SandboxLost
+from forkyard import AsyncClient, Diverged, Interrupted, Invalid, SandboxLost
 from forkyard._container import Container, Trial
 
 from .rig import stopped, until
@@ -60,6 +60,33 @@ async def test_a_recovery_waits_for_no_lease_and_the_old_copy_ends_when_its_host
 
         await asyncio.to_thread(until, is_empty, "the old copies to end")
         assert {info.id for info in await yard.sandboxes()} == {box.id for box in [parent, *heirs]}
+
+
+async def test_a_loop_of_recoveries_ends_if_the_save_has_a_harmed_job(cluster):
+    """CF-5."""
+    start(cluster)
+    async with AsyncClient() as yard:
+        parent = await yard.create(host="host0")
+        job = (await parent.exec("while :; do sleep 0.05; done >&- 2>&- & echo $!")).stdout
+        with stopped(cluster.part("host0", "daemon")):
+            await asyncio.sleep(4)
+        with pytest.raises(Interrupted, match="harmed"):
+            await parent.read("/etc/passwd")
+        box, replayed = await (await parent.snapshot()).fork(2)
+
+        with pytest.raises(Invalid, match="harmed background job"):
+            for _ in range(5):
+                with pytest.raises(Interrupted, match="harmed"):
+                    await box.read("/etc/passwd")
+                box = await box.recover()
+        assert await box.read("/etc/passwd")
+        with pytest.raises(Diverged, match="harmed background job"):
+            await replayed.recover(replay=True)
+
+        with pytest.raises(Interrupted, match="harmed"):
+            await box.exec(f"kill {job}")
+        await box.snapshot()
+        await (await box.recover()).exec("true")
 
 
 async def test_a_sandbox_with_a_network_is_not_recovered_while_it_may_run(cluster):
