@@ -352,6 +352,7 @@ One file for each: its ids, how it showed, its cause, its fix, its test and its 
 - [A process whose first thread had exited kept reading a file's old bytes](reader-without-a-first-thread.md)
 - [Many reads at once cost a host its sandboxes](reads-at-once.md)
 - [After some 14,000 saves that each leave a new file, a running sandbox's saves and its next resume are `Invalid`](record-outgrows-its-limit.md)
+- [A loop of recoveries never ends](recovery-loops.md)
 - [A snapshot undoes the parent's `shutdown` of a connection that waits to be accepted](redial-forgets-shutdown.md)
 - [A whiteout beneath what its layer has replaced acts on other files](redundant-whiteouts.md)
 - [The create that followed an import was refused for disk that was free](refused-after-an-import.md)
@@ -382,6 +383,7 @@ One file for each: its ids, how it showed, its cause, its fix, its test and its 
 - [A command that its host had killed could be scored](result-outlives-a-loss.md)
 - [Waiting commands kept a resume from being sent](resume-without-connection.md)
 - [Resumes gave a wrong answer about salvaged files](resumes-that-hide-a-loss.md)
+- [`lost_calls` lists a retried call that was saved](retried-call-listed-as-lost.md)
 - [Hosts' retries kept a busy store saturated](retries-saturate-a-busy-store.md)
 - [A rollback that failed threw the sandbox's state away](rollback-after-files-alone.md)
 - [A rollback that cannot restore beside egress has thrown the state away](rollback-beside-egress.md)
@@ -532,3 +534,4 @@ One file for each: its ids, how it showed, its cause, its fix, its test and its 
 - [A janitor with the wrong store lifts the capacity](wrong-janitor-lifts-the-capacity.md)
 - [A host with the wrong store acknowledged saves into it](wrong-store.md)
 - [After a pause, the memory limit killed a small command in place of the process with the shared memory](wrong-victim-beside-shared-memory.md)
+- [A YAML mapping that merges itself costs a gateway seconds](yaml-merges-itself.md)

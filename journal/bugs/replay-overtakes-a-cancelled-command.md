@@ -1,6 +1,6 @@
 # A replay lets a later call overtake a cancelled command
 
-**Ids:** CF-2. [An independent check](../runs/check-of-2c40d0ad.md) found it. It is fixed. What is left, below, is CF-3, which is open and has no marked test yet.
+**Ids:** CF-2. [An independent check](../runs/check-of-2c40d0ad.md) found it. It is fixed. So is CF-3, but for [what is left](#what-is-left), which has no marked test.
 
 **How it shows.** A caller gives up `sleep 1; printf a >>/log; sleep 100` after 3 s, and then runs `printf b >>/log`. The log has `ab`. After `recover(replay=True)` it has `ba`, and there is no error.
 The Go client did the same once without the first `sleep`, on a busy machine.
@@ -18,7 +18,24 @@ The manual says so of background jobs, but this caller never asked for one.
 The output must come within four times what it first took, and the recovery's `queue`. Otherwise a line that is one digit shorter would hang the replay.
 We also found that the 4,097th ending pushed the oldest out with no notice, so that a replay would not wait for it. The calls that depend on it are now forgotten with it.
 
-**What is left.** Reads and think time are not replayed. So a caller that sleeps, or polls a file, until a background job has got somewhere can still overtake that job. An independent check showed that with a polled file.
-`Diverged` after any read beside a job would refuse most rollouts that have a server, and would still miss jobs that a shell has started with `&`. The cure is to remember reads, and to repeat each until it gives the same answer.
-
 **Tests.** `test_no_call_overtakes_a_command_whose_caller_gave_up` and the three after it, and two cases of `TestRecover`. They replace two tests which required that a cancelled command be replayed.
+
+## A polled file (CF-3)
+A caller started `sleep 2; echo a >>/l`, polled `read("/l")` until the file existed, and appended `b`. The replay made no reads, and left `b` before `a`.
+
+| Option | |
+|---|---|
+| `Diverged` after any read beside a job | It would refuse most rollouts that have a server, and miss jobs that a shell has started with `&`. |
+| Wait for the last answer of each poll | A lock file is missing both before a job and after it, so the replay would not wait at all. |
+| Accept a file that begins with what was read, as for output | An empty file begins every file, and files can shrink. |
+| **Repeat each read until it gives each of its answers, in order** | Taken. An answer that is the same as the last since the caller's last change is not remembered. |
+
+A handle keeps a length and a checksum for each of 1,024 reads, and for a `stat` or a listing leaves out times and the sizes of directories. `NotFound` and `Invalid` are answers too. A tar has times all through it, so `ReadArchive` refuses a replay.
+The replay polls through a handle of its own. Otherwise the new sandbox's handle would remember answers that no caller has seen, and a second replay would wait for them.
+
+**Cost.** A replay that misses a passing state of a file is `Diverged`, although it might have ended in the same state, and only after `queue`. How often real rollouts meet that has not been measured.
+
+**Tests.** `test_a_replay_waits_for_the_file_that_its_caller_had_seen` and the three after it, and two cases of `TestRecover`.
+
+## What is left
+A caller that only sleeps has seen nothing that a replay could wait for, and waiting as long proves nothing. Nor does a replay repeat a listing of commands, which has the calls that are left to their callers, or compare a file's time.

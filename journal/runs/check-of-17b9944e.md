@@ -1,7 +1,7 @@
 # A check of 17b9944e: several containers, replays, the pager and vectors
 
 **Result.** No call returned a wrong byte of memory or files, no acknowledged save was lost, and no sandbox went back silently.
-The check found one likely wrong answer, which was fixed at once, and two unlikely ones, which are open. **The fixes came after the last run, and were only read.**
+The check found one likely wrong answer, which was fixed at once, and two unlikely ones, which were left open. **The fixes came after the last run, and were only read.**
 
 The checker had written none of the code, and used the Python SDK as the manual describes it. The cluster had two hosts with a lease of 10 s and one etcd member.
 It ran at the lowest priority on two cores of a machine whose load was 90 to 270. The first cases of containers ran on a development build from a few commits earlier.
@@ -12,13 +12,13 @@ It ran at the lowest priority on two cores of a machine whose load was 90 to 270
 | A sandbox from a compose file that had no snapshot came back from `recover` or `resume` with its services never started. It took commands, and `curl` to a service exited with 7, with no error or hint. Every replay was `Diverged`. | Fixed in 5976a784, where `create` ends with a save |
 | An `env_file` or `.env` in Latin-1 was retried until the client's patience ended, and was then `Unavailable`. | Fixed in 5976a784 |
 | e2837994 charged a daemon that was up to 5 s late as a wait for cores, which raises nothing. Page faults and each `exec` wait for that daemon, so a program's own timer could fire where the command had been `Interrupted`. This was read, and not reproduced. | Taken out in 2a0ae193. The commit's change to the cache stays, and looks safe. |
-| A caller started `sleep 2; echo a >>/l`, polled `read("/l")` until the file existed, and then appended `b`. A replay succeeded, and left `b` before `a`. | Open: [CF-3](../bugs/replay-overtakes-a-cancelled-command.md) |
-| `lost_calls` listed a command that was saved. | Open: CF-4, below |
-| A loop of recoveries never ended. | Open: CF-5, below |
-| A compose file of 50 bytes in which a mapping merges itself cost the gateway 8.8 s of CPU before it was `Invalid`. | Open: CF-6 |
+| A caller started `sleep 2; echo a >>/l`, polled `read("/l")` until the file existed, and then appended `b`. A replay succeeded, and left `b` before `a`. | Fixed later: [CF-3](../bugs/replay-overtakes-a-cancelled-command.md#a-polled-file-cf-3) |
+| `lost_calls` listed a command that was saved. | Fixed later: [CF-4](../bugs/retried-call-listed-as-lost.md), and below |
+| A loop of recoveries never ended. | Fixed later: [CF-5](../bugs/recovery-loops.md), and below |
+| A compose file of 50 bytes in which a mapping merges itself cost the gateway 8.8 s of CPU before it was `Invalid`. | Fixed later: [CF-6](../bugs/yaml-merges-itself.md) |
 | The errors of a `create` whose host is lost say that `resume` returns the sandbox, which `create` has destroyed. An unknown `user` is refused without the service's name. | Left as they are. The guide now says to create the sandbox again. |
 
-None of CF-3 to CF-7 has a marked test yet.
+CF-7 has no marked test yet.
 
 ### CF-4: `lost_calls` lists a saved command
 The gateway was killed as a command began, and the client's retry returned its result. Two pauses then saved the sandbox. After a crash of the daemon, the recovered sandbox had the command's write, and `lost_calls` had the command too. That happened once.
