@@ -59,7 +59,9 @@ func (t *Table) Exec(ctx context.Context, req *api.ExecRequest, send func(*api.E
 			if err := t.Sandbox.Wake(ctx); err != nil {
 				return err
 			}
-			t.recall(ctx, execKey(id))
+			t.mu.Lock()
+			t.Numbers.recallLocked(ctx, t.keys, hashKey(execKey(id)))
+			t.mu.Unlock()
 		}
 		if c == nil || !c.Keyed {
 			return resultForgotten(id)

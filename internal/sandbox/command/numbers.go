@@ -54,19 +54,10 @@ func (n *Numbers) rememberLocked(hash, number uint64) {
 	}
 }
 
-// recall is for a repeat whose first try may have yet to be given its number.
-func (t *Table) recall(ctx context.Context, key string) {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	if hash := hashKey(key); slices.Contains(t.keys, hash) {
-		t.Numbers.recallLocked(ctx, hash)
-	}
-}
-
-// recallLocked is for a repeat of one of the table's keys.
-func (n *Numbers) recallLocked(ctx context.Context, hash uint64) {
+// recallLocked is for a repeat. Until the table's keys have its hash, the first try has yet to be given a number.
+func (n *Numbers) recallLocked(ctx context.Context, keys []uint64, hash uint64) {
 	number, ok := ctx.Value(numberKey{}).(*Number)
-	if !ok {
+	if !ok || !slices.Contains(keys, hash) {
 		return
 	}
 	number.First = n.older

@@ -277,7 +277,7 @@ func (t *Table) once(ctx context.Context, key string, f func() error) (err error
 		}
 	}
 	if slices.Contains(t.keys, hash) {
-		t.Numbers.recallLocked(ctx, hash)
+		t.Numbers.recallLocked(ctx, t.keys, hash)
 		return nil
 	}
 	t.claimed[hash] = true
