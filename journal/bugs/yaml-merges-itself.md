@@ -6,4 +6,6 @@
 
 **Fix.** The gateway first parses each file into nodes, and refuses an alias that is inside its own anchor. An alias can only refer back, so every cycle has such an alias. A lower limit on visits would have refused large files.
 
-**Test.** Three cases of `TestWhatCannotBeDoneIsRefusedByName`.
+The same comparison made 8,000 uses of one anchor, with no cycle, take 4.4 s on a busy machine. So a request may now have 2,000 aliases.
+
+**Test.** Four cases of `TestWhatCannotBeDoneIsRefusedByName`.

@@ -46,8 +46,8 @@ func init() { logrus.SetOutput(io.Discard) }
 // A reading is one call of Read.
 type reading struct {
 	*api.ReadComposeRequest
-	wanted          []string
-	loads, expanded int
+	wanted                   []string
+	loads, expanded, aliases int
 }
 
 var errWanted = errors.New("a file is needed that the request lacks")
@@ -141,7 +141,7 @@ func (r *reading) model(ctx context.Context, from types.IncludeConfig, variables
 		text, err := r.file(name, false)
 		// The library remembers names for ever.
 		details.ConfigFiles = append(details.ConfigFiles, types.ConfigFile{Filename: fmt.Sprintf("<file %d>", i), Content: text})
-		errs, names = append(errs, err, checkAnchors(name, text)), append(names, details.ConfigFiles[i].Filename, name)
+		errs, names = append(errs, err, r.checkAliases(name, text)), append(names, details.ConfigFiles[i].Filename, name)
 	}
 	envFiles, fromFiles := from.EnvFile, types.Mapping{}
 	if len(envFiles) == 0 {

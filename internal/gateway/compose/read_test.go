@@ -108,6 +108,7 @@ func TestWhatCannotBeDoneIsRefusedByName(t *testing.T) {
 		service("") + "\nsecrets: {s: {file: /etc/passwd}}":      "`secrets`",
 		"services: {main: &a {<<: *a}}":                          "compose.yaml: line 1: the anchor `a` is used inside itself", // CF-6
 		"x-a: &a [{b: {<<: [*a]}}]":                              "`a` is used inside itself",
+		"x-a: &a 1\nx-b: [" + strings.Repeat("*a,", 2001) + "]":  "used over 2000 times",
 		service("") + "\n---\nx-a: &a {b: &b {<<: *a}}":          "line 3: the anchor `a`",
 		service("") + "\ninclude: [compose.yaml]":                "`include` has a cycle",
 	} {
