@@ -169,19 +169,15 @@ func (s *Sandbox) inCall() bool {
 // inside runs f while the sandbox is resident and no capture can begin.
 // f must not wait for a client, or for a program.
 func (s *Sandbox) inside(ctx context.Context, f func(*run) error) error {
-	for {
-		if err := s.acquire(ctx, 1); err != nil {
-			return err
-		}
-		if r := s.current(); r != nil && s.LostMemory() == nil {
-			defer s.gate.Release(1)
-			return f(r)
-		}
-		s.gate.Release(1)
-		if err := s.parking.wake(ctx); err != nil {
-			return err
-		}
+	r, err := s.parking.enterIfResident(ctx)
+	if r == nil && err == nil {
+		r, err = s.parking.wakeAndEnter(ctx)
 	}
+	if err != nil {
+		return err
+	}
+	defer s.gate.Release(1)
+	return f(r)
 }
 
 // IdleSince returns when the last call ended, or now if one is in progress.

@@ -59,30 +59,57 @@ func (s *Sandbox) Wake(ctx context.Context) error {
 	return s.call(ctx, func(ctx context.Context) error { return s.inside(ctx, func(*run) error { return nil }) })
 }
 
-func (p *parking) wake(ctx context.Context) error {
+// enterIfResident takes a share of the gate, and keeps it only if it returns a run.
+func (p *parking) enterIfResident(ctx context.Context) (*run, error) {
+	s := p.sandbox
+	if err := s.acquire(ctx, 1); err != nil {
+		return nil, err
+	}
+	r, lost := s.current(), s.LostMemory()
+	if r == nil || lost != nil {
+		s.gate.Release(1)
+		return nil, lost
+	}
+	return r, nil
+}
+
+// wakeAndEnter returns a run with a share of the gate, or an error. The share is kept from the wake, because a park
+// that has come meanwhile would otherwise go first, and parks that kept coming would keep the caller out for ever.
+func (p *parking) wakeAndEnter(ctx context.Context) (*run, error) {
 	s := p.sandbox
 	defer phase.Enter(ctx, phase.Queue)()
 	p.countWake(1)
 	defer p.countWake(-1)
 	if err := p.waking.Acquire(ctx, 1); err != nil {
-		return err
+		return nil, err
 	}
 	defer p.waking.Release(1)
-	if err := s.LostMemory(); err != nil || !s.Parked() {
-		return err
+	if r, err := p.enterIfResident(ctx); r != nil || err != nil {
+		return r, err
 	}
 	// Not under the gate: a sandbox that waits for memory can still be paused.
 	if admit := s.rt.cfg.AdmitWake; admit != nil {
 		done, err := admit(ctx, s)
 		if err != nil {
-			return err
+			return nil, err
 		}
 		defer done()
 	}
 	if err := s.acquire(ctx, wholeGate); err != nil {
-		return err
+		return nil, err
 	}
-	defer s.gate.Release(wholeGate)
+	var kept int64
+	defer func() { s.gate.Release(wholeGate - kept) }()
+	if err := cmp.Or(p.wake(ctx), ctx.Err(), s.life.Err(), s.LostMemory()); err != nil {
+		return nil, err
+	}
+	kept = 1
+	return s.current(), nil
+}
+
+// wake is for a parked sandbox. The caller holds the whole gate.
+func (p *parking) wake(ctx context.Context) error {
+	s := p.sandbox
 	if s.is(filesOnly, savingFiles) {
 		return api.Errorf(api.Unavailable, "the sandbox's host is stopping")
 	}
