@@ -322,6 +322,7 @@ One file for each: its ids, how it showed, its cause, its fix, its test and its 
 - [A park marked robust mutexes in files as left by the dead](park-marks-robust-mutexes.md)
 - [A parked sandbox with a running command never woke](parked-and-never-woken.md)
 - [A parked job slept through a timer of TCP's](parked-behind-a-tcp-timer.md)
+- [Parks that kept coming kept a call out for ever](parks-keep-a-call-out.md)
 - [A capture cuts text that was pasted into a terminal](pasted-text-is-cut.md)
 - [A pause drops a lookup that is under way](pause-drops-a-lookup.md)
 - [A pause gave up on a sandbox for its size](pause-gives-up-for-size.md)
