@@ -279,6 +279,7 @@ One file for each: its ids, how it showed, its cause, its fix, its test and its 
 - [Marks vanish under a hold, while the store is being copied](marks-vanish-under-a-hold.md)
 - [The memory limit was not always kept](memory-limit-not-kept.md)
 - [More small differences of builds, copies and the E2B layer](more-small-differences.md)
+- [A thread that the scheduler had moved kept its sandbox from ever looking idle](moved-sleeper.md)
 - [An mremap of several mappings moved some](mremap-of-several.md)
 - [`docker rm -f NAME` could remove a stranger](name-taken-for-an-id.md)
 - [Sockets name another peer or address once theirs has gone](names-of-dead-peers.md)

@@ -60,6 +60,7 @@ type observation struct {
 	// scheduler knows when the thread last ran.
 	lastRan  int64 // on the scheduler's clock for cpu
 	cpu      int
+	seenAt   int64 // on our clock, if lastRan is zero: see sleepers.date
 	switches uint64
 	wchan    string
 	frozen   bool // since then, so its timeout may be over
@@ -90,6 +91,8 @@ func observe(tid int) (o observation) {
 	}
 	return o
 }
+
+func (o *observation) isDated() bool { return o.lastRan != 0 || o.seenAt != 0 }
 
 func (o *observation) addTimes(tid int) {
 	if stat, err := tracee.ReadStat(tid); err == nil && (stat.State == 'S' || stat.State == 'D') { // as cgroup v1 shows one that is frozen
@@ -131,7 +134,7 @@ func (c *schedClock) next() schedClock { return schedClock{earlier: c.converted}
 // asleepSince returns when an observed thread blocked, or false if that is unknown.
 func (c *schedClock) asleepSince(o observation) (int64, bool) {
 	if o.lastRan == 0 {
-		return 0, false
+		return o.seenAt, o.isDated()
 	}
 	if c.offsets == nil {
 		c.offsets, c.converted = map[int]int64{}, map[schedTime]int64{}

@@ -80,7 +80,7 @@ func (s *Sandbox) Idle() (idle bool, next time.Duration, err error) {
 
 // untilWake returns how long a sleeping thread will stay so if nobody wakes it, or zero if that is unknown.
 func (s *Sandbox) untilWake(tid int, clocks offsets, clock *schedClock) time.Duration {
-	o := observe(tid)
+	o := s.sleepers.date(tid, observe(tid))
 	// The kernel ends a wait for a lease by itself.
 	if !o.blocked || strings.Contains(o.wchan, "break_lease") || s.memory.InUse() && waitsForPager(tid) {
 		return 0

@@ -29,9 +29,13 @@ type switchCount struct {
 	at       time.Time
 }
 
-// NoteStatus is given the status of a thread that sleeps, which has just been read. It is for RanSince.
+// NoteStatus is given the status of a thread that sleeps, which has just been read. It is for RanSince and date.
 func (s *Sandbox) NoteStatus(tid int, status tracee.Fields) {
-	all, switches := &s.sleepers, status.Uint("voluntary_ctxt_switches", 10)
+	s.sleepers.noteCount(tid, status.Uint("voluntary_ctxt_switches", 10))
+}
+
+// noteCount returns when the thread was first seen to have blocked that often.
+func (all *sleepers) noteCount(tid int, switches uint64) time.Time {
 	all.mu.Lock()
 	defer all.mu.Unlock()
 	if all.counts == nil {
@@ -40,6 +44,17 @@ func (s *Sandbox) NoteStatus(tid int, status tracee.Fields) {
 	if switches != all.counts[tid].switches {
 		all.counts[tid] = switchCount{switches, time.Now()}
 	}
+	return all.counts[tid].at
+}
+
+// date gives a sleep whose start the scheduler has forgotten the time at which it was first seen, which may be late but is never early.
+// The scheduler forgets when it moves a thread to another CPU as that falls asleep. See journal/bugs/moved-sleeper.md.
+func (all *sleepers) date(tid int, o observation) observation {
+	if !o.isDated() && o.switches != 0 {
+		ago := time.Since(all.noteCount(tid, o.switches))
+		o.seenAt = monotonic() - int64(ago)
+	}
+	return o
 }
 
 // sleptThrough reports whether a thread is still in a sleep that was noted before then.
@@ -82,8 +97,8 @@ func (all *sleepers) look() {
 		all.unseen = map[int]bool{}
 		for tid := range tids {
 			all.mu.Unlock()
-			o := observe(tid)
-			timed := o.lastRan != 0 && !isFrozenOutsideCall(tid)
+			o := all.date(tid, observe(tid))
+			timed := o.isDated() && !isFrozenOutsideCall(tid)
 			if all.mu.Lock(); timed {
 				all.observed[tid] = o.following(all.observed[tid])
 			}
@@ -110,8 +125,8 @@ func (all *sleepers) beforeFreeze(tid int, o observation) observation {
 // such a restart. The thread has then blocked once more, whereas a later call like it would have blocked twice.
 func (o observation) following(earlier observation) observation {
 	restarted := o.call.nr == unix.SYS_RESTART_SYSCALL && o.call.args == earlier.call.args && o.call.ip == earlier.call.ip
-	if restarted && earlier.lastRan != 0 && o.switches-earlier.switches <= 1 {
-		o.lastRan, o.cpu, o.firstRestart = earlier.lastRan, earlier.cpu, earlier.firstRestart
+	if restarted && earlier.isDated() && o.switches-earlier.switches <= 1 {
+		o.lastRan, o.cpu, o.seenAt, o.firstRestart = earlier.lastRan, earlier.cpu, earlier.seenAt, earlier.firstRestart
 	}
 	return o
 }

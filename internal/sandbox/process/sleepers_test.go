@@ -29,7 +29,7 @@ func (w *world) startSleeper() sleeper {
 }
 
 func (s sleeper) await(wanted func(observation) bool) {
-	for o := observe(s.tid); o.lastRan == 0 || !wanted(o); o = observe(s.tid) {
+	for o := observe(s.tid); o.switches == 0 || !wanted(o); o = observe(s.tid) {
 		time.Sleep(time.Millisecond)
 	}
 }

@@ -127,6 +127,7 @@ func (st *stopper) interrupt(tid int) (*thread, error) {
 	if before.blocked && before.call.receives() {
 		before.addTimes(tid)
 	}
+	before = st.sandbox.sleepers.date(tid, before)
 	if before.blocked && before.call.takesAnyFile() {
 		before.wchan, _ = tracee.ReadFile(tid, "wchan") // empty if it has gone
 	}
