@@ -19,3 +19,4 @@ Zero was taken for "unknown", and a sleep of unknown length is not idle.
 That is at most about 50 ms while a command runs, and 1 s in a background job, as with [PS-4](freeze-restarts-timeouts.md). The stub that would end that bug would end this too.
 
 **Test.** `TestASleeperThatTheSchedulerHasMovedIsIdleAndKeepsItsDeadline` in `internal/sandbox/process` makes the move with `sched_setaffinity`. It failed 3 of 3 times without the fix.
+With the same move put in front of `TestAFreezeDoesNotStartATimeoutAfresh`, which had once failed under load, that failed in all 23 runs with a zero before the fix, and in none of 18 after it.
