@@ -94,14 +94,13 @@ func report(results []result, began time.Time) {
 	fmt.Printf("In all %v. The logs are in %s.\n", time.Since(began).Round(time.Second), logs)
 }
 
-// failures names each lane that failed, and its failed tests.
+// failures names each lane that failed, and says briefly why.
 func failures(results []result) error {
 	var failed []error
 	for _, r := range results {
 		if r.err != nil {
 			output, _ := os.ReadFile(r.log())
-			lines := slices.DeleteFunc(strings.Split(string(output), "\n"), func(line string) bool { return !failure.MatchString(line) })
-			failed = append(failed, fmt.Errorf("%s failed: %w\n%.2000s", r.name, r.err, strings.Join(lines, "\n")))
+			failed = append(failed, fmt.Errorf("%s failed: %w\n%.3000s", r.name, r.err, summary(string(output))))
 		}
 	}
 	return errors.Join(failed...)
