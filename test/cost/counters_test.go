@@ -60,11 +60,22 @@ func (a countedAnswer) Write(data []byte) (int, error) {
 	return a.ResponseWriter.Write(data)
 }
 
+func get(url string) string {
+	res := value(http.Get(url))
+	defer res.Body.Close()
+	return string(value(io.ReadAll(res.Body)))
+}
+
+// allocations returns how many a process has made. Its heap profile has the exact number, which its metrics lag by thousands.
+func allocations(url string) float64 {
+	_, rest, _ := strings.Cut(get(url+"/debug/pprof/heap?debug=1"), "\n# Mallocs = ")
+	number, _, _ := strings.Cut(rest, "\n")
+	return value(strconv.ParseFloat(number, 64))
+}
+
 // scrape returns a function that adds up the series of a metric, as they were at this call.
 func scrape(url string) func(name string) float64 {
-	res := value(http.Get(url + "/metrics"))
-	defer res.Body.Close()
-	text := string(value(io.ReadAll(res.Body)))
+	text := get(url + "/metrics")
 	return func(name string) (total float64) {
 		series := regexp.MustCompile(`(?m)^`+name+`(?:\{.*\})? (\S+)$`).FindAllStringSubmatch(text, -1)
 		if len(series) == 0 {

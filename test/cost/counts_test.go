@@ -1,6 +1,7 @@
 package main
 
 import (
+	"maps"
 	"net/http/httptest"
 	"os"
 	"path/filepath"
@@ -47,8 +48,6 @@ type countedCluster struct {
 	// monitors has the URLs of the metrics of the host's processes, and of the gateway's.
 	monitors    map[string][]string
 	systemCalls func() float64
-	// reading is what it costs to read the counts.
-	reading counts
 }
 
 func startCounted(t *testing.T) *countedCluster {
@@ -85,13 +84,18 @@ func (c *countedCluster) read() counts {
 		"store-requests": float64(c.store.requests.Load()),
 		"store-bytes":    float64(c.store.bytes.Load()),
 	}
-	for role, urls := range c.monitors {
-		for _, url := range urls {
-			now[role+"-allocations"] += scrape(url)("go_memstats_mallocs_total")
-		}
-	}
 	if c.systemCalls != nil {
 		now["host-system-calls"] = c.systemCalls()
+	}
+	return now
+}
+
+func (c *countedCluster) readAllocations() counts {
+	now := counts{}
+	for role, urls := range c.monitors {
+		for _, url := range urls {
+			now[role+"-allocations"] += allocations(url)
+		}
 	}
 	return now
 }
@@ -103,10 +107,14 @@ type span struct {
 }
 
 func (c *countedCluster) count(work func(), then time.Duration) span {
+	// A reading of allocations makes some of its own, after it has counted. The next makes as many.
+	first, second := c.readAllocations(), c.readAllocations()
 	before, began := c.read(), time.Now()
 	work()
 	time.Sleep(then)
-	return span{c.read().minus(1, before).minus(1, c.reading), time.Since(began).Seconds()}
+	s := span{c.read().minus(1, before), time.Since(began).Seconds()}
+	maps.Copy(s.counts, c.readAllocations().minus(1, second).minus(1, second.minus(1, first)))
+	return s
 }
 
 // each returns the counts of one of the n operations in each span, less what an idle cluster does in that time.
@@ -191,11 +199,6 @@ func TestCounts(t *testing.T) {
 	pause()
 	clear()
 	nothing := func() {}
-	var readings []counts
-	for range 5 {
-		readings = append(readings, c.count(nothing, 0).counts)
-	}
-	c.reading = typical(readings)
 
 	var empty, starts, full, commanded, snapshotted, pauses []span
 	for range countRounds {
