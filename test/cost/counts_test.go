@@ -171,9 +171,12 @@ func TestCounts(t *testing.T) {
 			boxes = append(boxes, value(task.Fork(ctx, 16, client.Options{Queue: time.Minute}))...)
 		}
 	}
+	// A sandbox is polled for as long as it is in use. If they took turns, all would be for longer on a slow machine.
 	commands := func(each int) {
-		for _, box := range slices.Repeat(boxes, each) {
-			run(box, ":")
+		for _, box := range boxes {
+			for range each {
+				run(box, ":")
+			}
 		}
 	}
 	snapshot := func() {
