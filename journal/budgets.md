@@ -37,6 +37,16 @@ These are the lowest and the highest result of six runs on three builds of one d
 
 We had hoped for 5% on allocations and nothing on requests. The margins are 8% and 15%, plus the noise.
 
+## Four causes of variation
+We ran the test on an Intel Xeon, on two cores of a machine at a load of 70 to 150. It failed 3 runs of 7, each time in one row. No margin was changed.
+
+| Row | Cause | Change |
+|---|---|---|
+| An idle sandbox's system calls: 7 to 8.6, where 5.6 is the most allowed | `strace` showed reads of every sandbox's `memory.oom_control`. A host makes them four times a second for 2 s after any kill for memory on the machine, and other tests were causing such kills. Our first guess, a pool that was still being refilled, was wrong. | The test runs in the last stage of CI, which that makes about 100 s longer. It also prints the number of kills. |
+| An idle host's allocations: 977 to 2,509 in the rounds of one run | Go's metrics lag, as above. | They are read from the heap profile, for which Go empties the caches. The rounds of a run then had 1,366 to 1,647. |
+| A command's system calls: up to 243 in a round, where 211 is the most allowed | The 32 sandboxes took turns, so all were polled as active for as long as the round lasted. | Each gets its eight commands together. Beside two busy loops a core, the rounds had 173 to 185, and 185 to 204 before (one run each). |
+| A snapshot's bytes to the store: 23,200 to 29,000, and nearly the same in all rounds of a run | The parent's random addresses. Ten parents gave 24,951 to 29,360, and ten under `setarch -R` 26,899 to 27,221. | The parent runs under `setarch -R`, and the budget is what that gives. |
+
 ## A planted regression
 One build had 50 more system calls in each command, one more read of etcd in each, and a loop of 400 system calls a second. It failed these five rows, and no other.
 
@@ -58,7 +68,7 @@ Those requests come with each round of witnesses, so snapshots that are taken to
 The limits on shape were also set afresh once all the fixes had been merged, and are higher than 0.2.0 would have had: `Ledger` has 224 methods, and had 212.
 
 ## Later changes
-Two budgets rose in 567c6929 with no fix to pay for them. A snapshot's bytes to the store went from 23,356 to 29,000. About 2,000 of those are the bodies of deletions in batches, and **the cause of the rest was not traced**.
+Two budgets rose in 567c6929 with no fix to pay for them. A snapshot's bytes to the store went from 23,356 to 29,000. About 2,000 of those are the bodies of deletions in batches, and the rest is within [the spread that random addresses gave](#four-causes-of-variation).
 An idle sandbox's allocations went from 4 to 15 a second, which is the middle of their spread.
 
 `Ledger` went from 223 methods to 141 in 01bd3e5a. Its connection, etcd's space, idempotency keys, the store's guard, uploads and accounts became types of their own, in named fields.

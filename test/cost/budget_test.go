@@ -22,7 +22,7 @@ type margin struct{ part, noise float64 }
 
 var margins = map[string]margin{
 	"host-system-calls":   {0.15, 400},
-	"host-allocations":    {0.08, 5000}, // the runtime adds up small allocations late
+	"host-allocations":    {0.08, 5000},
 	"gateway-allocations": {0.20, 5000},
 	"etcd-requests":       {0.15, 24},
 	"etcd-writes":         {0.15, 10},
@@ -37,6 +37,7 @@ var sharers = map[string]float64{"idle-host": 5, "idle-sandbox": 100, "start": 3
 // checkBudgets holds what is typical of each operation's rounds to budget.txt.
 func checkBudgets(t *testing.T, rounds map[string][]counts) {
 	budgets := readBudgets("budget.txt")
+	var missed []string
 	for _, operation := range slices.Sorted(maps.Keys(rounds)) {
 		usual := typical(rounds[operation])
 		for _, measure := range slices.Sorted(maps.Keys(usual)) {
@@ -49,13 +50,16 @@ func checkBudgets(t *testing.T, rounds map[string][]counts) {
 			line := fmt.Sprintf("%s: %.2f, with a budget of %.2f ± %.2f; the rounds had %.2f", name, got, budget, allowed, sorted(rounds[operation], measure))
 			switch {
 			case !known || got > budget+allowed:
-				t.Errorf("OVER %s. If that is meant, run `make budgets`, and say why in the commit.", line)
+				missed = append(missed, "OVER "+line+". If that is meant, run `make budgets`, and say why in the commit.")
 			case got < budget-allowed:
-				t.Errorf("UNDER %s. Keep the gain with `make budgets`.", line)
+				missed = append(missed, "UNDER "+line+". Keep the gain with `make budgets`.")
 			default:
 				t.Log(line)
 			}
 		}
+	}
+	for _, line := range missed { // last, as the summary of a run shows only a test's last messages
+		t.Error(line)
 	}
 	if *rewrite {
 		writeBudgets("budget.txt", budgets)

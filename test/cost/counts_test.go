@@ -13,6 +13,7 @@ import (
 	"github.com/forkyard/forkyard/api"
 	"github.com/forkyard/forkyard/client"
 	"github.com/forkyard/forkyard/internal/ledger/embedded"
+	"github.com/forkyard/forkyard/internal/sandbox/cgroup"
 	"github.com/forkyard/forkyard/test/clustertest"
 )
 
@@ -159,7 +160,8 @@ func TestCounts(t *testing.T) {
 		}
 	}
 	parent := value(c.Create(ctx, "base"))
-	run(parent, `python3 -c 'import signal; heap = bytearray(b"x" * (8 << 20)); open("/ready", "w"); signal.pause()' &>/dev/null &
+	// With random addresses, a snapshot's bytes would differ by a fifth between runs.
+	run(parent, `setarch -R python3 -c 'import signal; heap = bytearray(b"x" * (8 << 20)); open("/ready", "w"); signal.pause()' &>/dev/null &
 		until [ -e /ready ]; do sleep 0.1; done`)
 	task := value(parent.Snapshot(ctx))
 	must(parent.Destroy(ctx))
@@ -204,6 +206,7 @@ func TestCounts(t *testing.T) {
 	nothing := func() {}
 
 	var empty, starts, full, commanded, snapshotted, pauses []span
+	kills := cgroup.MachineKills()
 	for range countRounds {
 		empty = append(empty, c.count(nothing, idleWindow))
 		starts = append(starts, c.count(start, settling))
@@ -216,6 +219,7 @@ func TestCounts(t *testing.T) {
 		pauses = append(pauses, c.count(pause, settling))
 		clear()
 	}
+	t.Logf("The machine killed %d processes for memory meanwhile. After each, a host polls its idle sandboxes.", cgroup.MachineKills()-kills)
 	whenEmpty, whenFull := typical(rates(empty, 1, nil)), typical(rates(full, 1, nil))
 	checkBudgets(t, map[string][]counts{
 		"idle-host":    rates(empty, 1, nil),

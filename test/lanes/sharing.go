@@ -34,6 +34,9 @@ var printDiskErrors = anyOf(
 	`::TestAServedImageIsLikeAPlainOne$`, `test_clones\.py::test_(the_end_of_the_image_server|a_clone_whose_original_is_lost)`,
 )
 
+// needQuietMachine matches the test of budgets. While any test has processes killed for memory, every host polls its idle sandboxes.
+var needQuietMachine = anyOf(`^test/cost::TestCounts$`)
+
 // needOwnCores matches the tests that use too little CPU for the record to show that they cannot share.
 var needOwnCores = anyOf(
 	// These overload their host, or measure who gets its cores.
@@ -49,7 +52,7 @@ var needOwnCores = anyOf(
 
 func kindOf(t test, c cost) kind {
 	switch {
-	case printDiskErrors.MatchString(t.id()):
+	case printDiskErrors.MatchString(t.id()) || needQuietMachine.MatchString(t.id()):
 		return last
 	case !t.suite.shares() || needOwnCores.MatchString(t.id()) || c.peak > mostUse*float64(t.suite.cores):
 		return alone
