@@ -38,7 +38,7 @@ These are the lowest and the highest result of six runs on three builds of one d
 We had hoped for 5% on allocations and nothing on requests. The margins are 8% and 15%, plus the noise.
 
 ## Four causes of variation
-We ran the test on an Intel Xeon, on two cores of a machine at a load of 70 to 150. It failed 3 runs of 7, each time in one row. No margin was changed.
+We ran the test on an Intel Xeon, on two cores of a machine at a load of 70 to 150. It failed 3 runs of 8, each time in one row. No margin was changed.
 
 | Row | Cause | Change |
 |---|---|---|

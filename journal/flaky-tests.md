@@ -348,3 +348,13 @@ That this happened is inferred from the log. The check is now made until it is a
 ## A run of CI that filled the disk
 We ran CI on 60096337 beside other experiments, and the disk filled for four minutes. Nine lanes failed and one hung. We read some of their logs, which said that there was no space, and stopped the run.
 `TestSmoke` had by then waited 20 minutes for `forkyard bench smoke`, whose own limit we did not look into.
+
+## A search for other unsteady tests, on an Intel Xeon
+These ran on crowded cores of a machine at a load of 70 to 180. Only [`TestCounts`](budgets.md#four-causes-of-variation) failed.
+
+| Tests | Result |
+|---|---|
+| `test_a_download_that_we_reset_is_not_scored[short fence]`, which had failed once | It passed 37 runs of 37, with up to four copies on one core. We did not have that failure's output, and **its cause is unknown**. |
+| The tests of recoveries, holds, the default lease, a salvage after a fence and a drill, in Go | Each passed 6 runs of 6 under the race detector. |
+| The Python tests of recoveries, silent hosts, clones, Compose, Docker's ports, the manual and the training loop | Each passed once or twice. |
+| `test/stock` on Debian's 7.3, on four cores | It passed once, in 510 s of its 720. `TestDoctorFromABusyShell` took 56 s of its 360. |
