@@ -1,6 +1,7 @@
 package main
 
 import (
+	"maps"
 	"net/http/httptest"
 	"os"
 	"path/filepath"
@@ -12,6 +13,7 @@ import (
 	"github.com/forkyard/forkyard/api"
 	"github.com/forkyard/forkyard/client"
 	"github.com/forkyard/forkyard/internal/ledger/embedded"
+	"github.com/forkyard/forkyard/internal/sandbox/cgroup"
 	"github.com/forkyard/forkyard/test/clustertest"
 )
 
@@ -47,8 +49,6 @@ type countedCluster struct {
 	// monitors has the URLs of the metrics of the host's processes, and of the gateway's.
 	monitors    map[string][]string
 	systemCalls func() float64
-	// reading is what it costs to read the counts.
-	reading counts
 }
 
 func startCounted(t *testing.T) *countedCluster {
@@ -85,13 +85,18 @@ func (c *countedCluster) read() counts {
 		"store-requests": float64(c.store.requests.Load()),
 		"store-bytes":    float64(c.store.bytes.Load()),
 	}
-	for role, urls := range c.monitors {
-		for _, url := range urls {
-			now[role+"-allocations"] += scrape(url)("go_memstats_mallocs_total")
-		}
-	}
 	if c.systemCalls != nil {
 		now["host-system-calls"] = c.systemCalls()
+	}
+	return now
+}
+
+func (c *countedCluster) readAllocations() counts {
+	now := counts{}
+	for role, urls := range c.monitors {
+		for _, url := range urls {
+			now[role+"-allocations"] += allocations(url)
+		}
 	}
 	return now
 }
@@ -103,10 +108,14 @@ type span struct {
 }
 
 func (c *countedCluster) count(work func(), then time.Duration) span {
+	// A reading of allocations makes some of its own, after it has counted. The next makes as many.
+	first, second := c.readAllocations(), c.readAllocations()
 	before, began := c.read(), time.Now()
 	work()
 	time.Sleep(then)
-	return span{c.read().minus(1, before).minus(1, c.reading), time.Since(began).Seconds()}
+	s := span{c.read().minus(1, before), time.Since(began).Seconds()}
+	maps.Copy(s.counts, c.readAllocations().minus(1, second).minus(1, second.minus(1, first)))
+	return s
 }
 
 // each returns the counts of one of the n operations in each span, less what an idle cluster does in that time.
@@ -151,7 +160,8 @@ func TestCounts(t *testing.T) {
 		}
 	}
 	parent := value(c.Create(ctx, "base"))
-	run(parent, `python3 -c 'import signal; heap = bytearray(b"x" * (8 << 20)); open("/ready", "w"); signal.pause()' &>/dev/null &
+	// With random addresses, a snapshot's bytes would differ by a fifth between runs.
+	run(parent, `setarch -R python3 -c 'import signal; heap = bytearray(b"x" * (8 << 20)); open("/ready", "w"); signal.pause()' &>/dev/null &
 		until [ -e /ready ]; do sleep 0.1; done`)
 	task := value(parent.Snapshot(ctx))
 	must(parent.Destroy(ctx))
@@ -163,9 +173,12 @@ func TestCounts(t *testing.T) {
 			boxes = append(boxes, value(task.Fork(ctx, 16, client.Options{Queue: time.Minute}))...)
 		}
 	}
+	// A sandbox is polled for as long as it is in use. If they took turns, all would be for longer on a slow machine.
 	commands := func(each int) {
-		for _, box := range slices.Repeat(boxes, each) {
-			run(box, ":")
+		for _, box := range boxes {
+			for range each {
+				run(box, ":")
+			}
 		}
 	}
 	snapshot := func() {
@@ -191,13 +204,9 @@ func TestCounts(t *testing.T) {
 	pause()
 	clear()
 	nothing := func() {}
-	var readings []counts
-	for range 5 {
-		readings = append(readings, c.count(nothing, 0).counts)
-	}
-	c.reading = typical(readings)
 
 	var empty, starts, full, commanded, snapshotted, pauses []span
+	kills := cgroup.MachineKills()
 	for range countRounds {
 		empty = append(empty, c.count(nothing, idleWindow))
 		starts = append(starts, c.count(start, settling))
@@ -210,6 +219,7 @@ func TestCounts(t *testing.T) {
 		pauses = append(pauses, c.count(pause, settling))
 		clear()
 	}
+	t.Logf("The machine killed %d processes for memory meanwhile. After each, a host polls its idle sandboxes.", cgroup.MachineKills()-kills)
 	whenEmpty, whenFull := typical(rates(empty, 1, nil)), typical(rates(full, 1, nil))
 	checkBudgets(t, map[string][]counts{
 		"idle-host":    rates(empty, 1, nil),
