@@ -1,6 +1,7 @@
 package process
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -114,7 +115,7 @@ func (f *Frozen) Capture(ctx context.Context, options CaptureOptions) (*Pending,
 	pending := &Pending{capture: c, NextTimer: Never, WallDeadlines: map[uint32]int64{}}
 	err := f.tracer.Do(func() (err error) {
 		if pending.blobs, err = c.run(); err != nil {
-			return err
+			return c.unlessKilled(err)
 		}
 		for _, one := range c.containers {
 			pending.NextTimer = min(pending.NextTimer, one.nextTimer())
@@ -193,7 +194,7 @@ func (c *captures) explain(err error) error {
 		return one.sandbox.blame(named)
 	}
 	if errors.Is(err, tracee.ErrGone) {
-		return &UncapturableError{What: fmt.Sprintf("a process died meanwhile: %v", err), Transient: true}
+		return diedMeanwhile(err)
 	}
 	return err
 }
@@ -244,12 +245,7 @@ func (c *captures) run() (blobs []snapshot.Blob, err error) {
 		return nil, err
 	}
 	// A process that was killed meanwhile may have been read as empty.
-	for _, t := range c.threads {
-		if _, err := t.Poll(); err != nil {
-			return nil, err
-		}
-	}
-	return blobs, c.ctx.Err()
+	return blobs, cmp.Or(c.findKilled(), c.ctx.Err())
 }
 
 // each is inStep, and says in which container a step was refused.

@@ -223,6 +223,30 @@ func (f *Frozen) stopOne(ctx context.Context, pid int) (threads []*thread, err e
 	return threads, err
 }
 
+// findKilled returns an error if a thread has been killed since it stopped, as for want of memory.
+func (f *Frozen) findKilled() error {
+	for _, p := range f.processes {
+		for _, t := range p.threads {
+			if stopped, _ := t.Poll(); !stopped {
+				return fmt.Errorf("thread %d: %w", t.TID, tracee.ErrGone)
+			}
+		}
+	}
+	return nil
+}
+
+// unlessKilled is for a failure of work on the processes. What a dying one shows says nothing about the next attempt.
+func (f *Frozen) unlessKilled(err error) error {
+	if err == nil || errors.Is(err, ErrTorn) || errors.Is(err, context.Canceled) || f.findKilled() == nil {
+		return err
+	}
+	return diedMeanwhile(err)
+}
+
+func diedMeanwhile(err error) *UncapturableError {
+	return &UncapturableError{What: fmt.Sprintf("a process died meanwhile: %v", err), Transient: true}
+}
+
 // Thaw lets the sandbox run on. After Thaw or Kill, both do nothing.
 func (f *Frozen) Thaw() {
 	f.end.Do(func() {

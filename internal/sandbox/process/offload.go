@@ -53,7 +53,8 @@ type visit struct {
 
 // visitEach calls fn for each process that has written at least that much.
 func (f *Frozen) visitEach(ctx context.Context, least uint64, fn func(*visit) error) error {
-	return f.tracer.Do(func() error {
+	return f.tracer.Do(func() (err error) {
+		defer func() { err = f.unlessKilled(err) }()
 		if err := f.refuseSharing(); err != nil {
 			return err
 		}

@@ -324,13 +324,14 @@ func (st *stopper) resume() { st.sandbox.gate.leave(st.release) }
 func (st *stopper) release() {
 	_ = st.tracer.Do(func() error {
 		for _, t := range st.threads {
-			if stopped, _ := t.Poll(); stopped && t.status == "" {
+			if stopped, _ := t.Poll(); !stopped {
+				continue
+			}
+			if t.status == "" {
 				st.settle(t)
 			}
-			if t.Stopped() {
-				t.sleep.shorten(t.Thread)
-				st.sandbox.noteSleep(t.TID, t.sleep)
-			}
+			t.sleep.shorten(t.Thread)
+			st.sandbox.noteSleep(t.TID, t.sleep)
 		}
 		return nil
 	})

@@ -82,7 +82,7 @@ func (t *Thread) killIfLooping() (stop func()) {
 }
 
 func (t *Thread) resume(request int) error {
-	if _, err := t.Poll(); err != nil { // resuming it from its exit stop would lose track of it
+	if _, err := t.collect(); err != nil { // resuming it from its exit stop would lose track of it
 		return err
 	}
 	if err := ptrace(request, t.TID, 0, 0); err != nil {

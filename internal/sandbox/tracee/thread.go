@@ -110,8 +110,18 @@ func Backoff(ctx context.Context, round int) error {
 	return ctx.Err()
 }
 
-// Poll reports whether an interrupted thread has stopped, and has not been killed since.
+// Poll reports whether an interrupted thread has stopped, and has not been killed since. One that has been is not stopped
+// for a while before it is gone: it needs a processor to die, and a leader's id passes to the thread whose exec has killed it.
 func (t *Thread) Poll() (bool, error) {
+	// This comes first, as it also succeeds at a later stop, which only the wait can tell from ours.
+	var mask uint64
+	killed := t.state == stopped && sigmask(unix.PTRACE_GETSIGMASK, t.TID, &mask) != nil
+	ok, err := t.collect()
+	return ok && !killed, err
+}
+
+// collect takes what the kernel has to report of the thread, and says whether it was last seen to stop.
+func (t *Thread) collect() (bool, error) {
 	if t.state == stopped {
 		if status, again, _ := t.wait(unix.WNOHANG); again {
 			// It was a leader, and this is the thread that killed it in an exec.
