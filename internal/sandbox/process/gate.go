@@ -64,7 +64,7 @@ func (g *gate) enterFor(ctx context.Context, tid int, giveWay func()) bool {
 		g.waitingFor = slices.Delete(g.waitingFor, i, i+1)
 	}()
 	for g.held || g.waiting > 0 {
-		if g.held && g.interrupted[tid] {
+		if g.hasInterrupted(tid) {
 			giveWay()
 			return false
 		}
@@ -76,6 +76,9 @@ func (g *gate) enterFor(ctx context.Context, tid int, giveWay func()) bool {
 	g.held, g.heldFor, g.interrupted = true, tid, map[int]bool{}
 	return true
 }
+
+// hasInterrupted needs mu. A leader that was interrupted may since have lost its id to the exec of a thread that was not.
+func (g *gate) hasInterrupted(tid int) bool { return g.held && g.interrupted[tid] && isTracedByUs(tid) }
 
 // isWanted reports whether anybody waits who goes before calls.
 func (g *gate) isWanted() bool {
@@ -109,7 +112,7 @@ func (g *gate) holder() int {
 func (g *gate) giveWayFor(tid int, giveWay func()) bool {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	if !g.held || !g.interrupted[tid] {
+	if !g.hasInterrupted(tid) {
 		return false
 	}
 	giveWay()

@@ -122,7 +122,13 @@ func isTracedByAnother(tid int) bool {
 	return tracer != 0 && unix.Tgkill(unix.Getpid(), tracer, 0) != nil && unix.Kill(tracer, 0) == nil
 }
 
+func isTracedByUs(tid int) bool {
+	status, _ := tracee.ReadFields(tid, "status") // empty if it has gone
+	return unix.Tgkill(unix.Getpid(), int(status.Uint("TracerPid", 10)), 0) == nil
+}
+
 func (st *stopper) interrupt(tid int) (*thread, error) {
+	st.sandbox.gate.noteInterrupted(tid, false) // that was another thread, whose id this one has taken in an exec
 	before := st.sandbox.sleepers.beforeFreeze(tid, observe(tid))
 	if before.blocked && before.call.receives() {
 		before.addTimes(tid)

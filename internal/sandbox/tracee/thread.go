@@ -67,10 +67,30 @@ func (tr *Tracer) Interrupt(tid int) (*Thread, error) {
 		return nil, err
 	}
 	t := tr.track(tid)
-	if err := ptrace(unix.PTRACE_INTERRUPT, tid, 0, 0); err != nil && !errors.Is(err, ErrGone) {
+	if err := t.askToStop(); err != nil {
 		return nil, err
 	}
 	return t, nil
+}
+
+// askToStop is for a thread that is running. If it is not found, it may have taken its leader's id in an exec,
+// and whoever waits for that leader now waits for it.
+func (t *Thread) askToStop() error {
+	if err := ptrace(unix.PTRACE_INTERRUPT, t.TID, 0, 0); !errors.Is(err, ErrGone) {
+		return err
+	}
+	for _, other := range t.tracer.threads {
+		if (other.state == stopping || other.state == stopped) && !other.isHeld() {
+			_ = ptrace(unix.PTRACE_INTERRUPT, other.TID, 0, 0) // if it was killed, the next wait says so
+		}
+	}
+	return nil
+}
+
+// isHeld asks the kernel whether the thread with this id is in a stop of ours, which it is not once it has been killed.
+func (t *Thread) isHeld() bool {
+	var mask uint64
+	return sigmask(unix.PTRACE_GETSIGMASK, t.TID, &mask) == nil
 }
 
 // Seize attaches to a thread and waits until it has stopped.
@@ -113,9 +133,7 @@ func Backoff(ctx context.Context, round int) error {
 // Poll reports whether an interrupted thread has stopped, and has not been killed since. One that has been is not stopped
 // for a while before it is gone: it needs a processor to die, and a leader's id passes to the thread whose exec has killed it.
 func (t *Thread) Poll() (bool, error) {
-	// This comes first, as it also succeeds at a later stop, which only the wait can tell from ours.
-	var mask uint64
-	killed := t.state == stopped && sigmask(unix.PTRACE_GETSIGMASK, t.TID, &mask) != nil
+	killed := t.state == stopped && !t.isHeld() // first, as only the wait can tell a later stop from ours
 	ok, err := t.collect()
 	return ok && !killed, err
 }
@@ -197,7 +215,7 @@ func (t *Thread) RunFor(d time.Duration) {
 	t.state = stopping
 	pause := unix.NsecToTimespec(int64(d))
 	_ = unix.Nanosleep(&pause, nil)
-	_ = ptrace(unix.PTRACE_INTERRUPT, t.TID, 0, 0)
+	_ = t.askToStop()
 }
 
 // StepSignals are those that a step can raise. The kernel would reset the action of one that is blocked or ignored.
