@@ -57,3 +57,76 @@ func TestAThreadThatDiesBetweenTwoLooksIsOnlyAChange(t *testing.T) {
 		t.Fatal(err)
 	}
 }
+
+// The new program would get the errno with which we restart a call, and no interruption would be pending to hide it.
+func TestAnInterruptionDoesNotPassToTheThreadThatTakesItsID(t *testing.T) {
+	t.Parallel()
+	b := newWorld(t).start("echo ready; read")
+	b.expect("ready")
+	pids, err := childrenOf(b.init)
+	check(t, err)
+	check(t, b.gate.enter(t.Context()))
+	st := newStopper(b.Sandbox)
+	defer st.resume()
+	check(t, st.tracer.Do(func() error {
+		leader, err := st.interrupt(pids[0])
+		if err != nil {
+			return err
+		}
+		if !b.gate.giveWayFor(leader.TID, func() {}) {
+			t.Error("a call does not give way to its interruption")
+		}
+		// After an exec by another thread the id is likewise that of one which we do not trace.
+		return errors.Join(leader.Wait(t.Context()), leader.Detach())
+	}))
+	if b.gate.giveWayFor(pids[0], func() {}) {
+		t.Error("a call gives way with no interruption pending")
+	}
+}
+
+// killAndReapAThread kills the only process, which is frozen and has two threads, and waits until the second is gone.
+func (b *box) killAndReapAThread() {
+	pids, err := childrenOf(b.init)
+	check(b, err)
+	tids, err := tracee.ListNumbers(pids[0], "task")
+	check(b, errors.Join(err, unix.Kill(pids[0], unix.SIGKILL)))
+	second := leaderLast(tids, pids[0])[0]
+	for {
+		if _, err := unix.Wait4(second, nil, unix.WALL, nil); !errors.Is(err, unix.EINTR) {
+			check(b, err)
+			return
+		}
+	}
+}
+
+func TestAProcessThatIsKilledWhileFrozenOnlyDelaysWork(t *testing.T) {
+	t.Parallel()
+	for name, work := range map[string]func(*box) error{
+		"capture": func(b *box) error {
+			frozen, err := b.Freeze(b.Context())
+			check(b, err)
+			defer frozen.Thaw()
+			b.killAndReapAThread()
+			sink := b.env.Scratch.NewWriter()
+			defer sink.Close()
+			_, err = frozen.Capture(b.Context(), CaptureOptions{Reader: b.env.Chunks, Sink: sink, External: b.streams()})
+			return err
+		},
+		"offload": func(b *box) error {
+			return b.OffloadWatched(b.Context(), func() func() error {
+				b.killAndReapAThread()
+				return func() error { return nil }
+			})
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			b := newWorld(t).start(`exec python3 -uc 'import signal, threading; threading.Thread(target=signal.pause).start(); print("ready"); input()'`)
+			b.expect("ready")
+			err := work(b)
+			if refusal, ok := errors.AsType[*UncapturableError](err); !ok || !refusal.Transient {
+				t.Fatal(err)
+			}
+		})
+	}
+}
