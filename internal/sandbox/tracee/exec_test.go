@@ -8,6 +8,8 @@ import (
 	"strconv"
 	"testing"
 	"time"
+
+	"golang.org/x/sys/unix"
 )
 
 // execFromThread starts a shell from its second thread, after a line of input. By the time that thread
@@ -18,12 +20,12 @@ def second():
         time.sleep(0.001)
     print(threading.get_native_id(), flush=True)
     os.read(0, 1)
-    os.execv("/bin/sh", ["sh", "-c", "echo begun; read line; echo $line"])
+    os.execv("/bin/sh", ["sh", "-c", "read line; echo $line"])
 threading.Thread(target=second).start()
 signal.pause()`
 
-// If the leader still passed for stopped, our registers would be written into the new program.
-func TestALeaderIsNotStoppedOnceAnExecHasTakenItsID(t *testing.T) {
+// amidExec gives f a process that runs execFromThread. Afterwards its shell must work.
+func amidExec(t *testing.T, f func(ctx context.Context, tracer *Tracer, pid, tid int, execute func()) error) {
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 	defer cancel()
 	cmd := exec.CommandContext(ctx, "/usr/bin/python3", "-c", execFromThread)
@@ -34,33 +36,44 @@ func TestALeaderIsNotStoppedOnceAnExecHasTakenItsID(t *testing.T) {
 	}
 	defer func() { _ = cmd.Process.Kill(); _ = cmd.Wait() }()
 	lines := bufio.NewScanner(out)
-	ask := func(question string) string {
-		_, _ = in.Write([]byte(question))
-		lines.Scan()
-		return lines.Text()
-	}
-	tid, err := strconv.Atoi(ask(""))
+	lines.Scan()
+	tid, err := strconv.Atoi(lines.Text())
 	if err != nil {
 		t.Fatal(err)
 	}
+	pid := cmd.Process.Pid
+	execute := func() { // until the thread has the leader's id
+		for _, _ = in.Write([]byte("\n")); unix.Tgkill(pid, tid, 0) == nil && ctx.Err() == nil; {
+			time.Sleep(time.Millisecond)
+		}
+	}
 	tracer := NewTracer()
-	err = tracer.Do(func() error {
-		leader, err := tracer.Seize(ctx, cmd.Process.Pid)
+	err = tracer.Do(func() error { return f(ctx, tracer, pid, tid, execute) })
+	if tracer.Close(); err != nil {
+		t.Fatal(err)
+	}
+	_, _ = in.Write([]byte("alive\n"))
+	if lines.Scan(); lines.Text() != "alive" {
+		t.Fatalf("the shell said %q", lines.Text())
+	}
+}
+
+// If the leader still passed for stopped, a capture would change the new program while that runs.
+func TestALeaderIsNotStoppedOnceAnExecHasTakenItsID(t *testing.T) {
+	amidExec(t, func(ctx context.Context, tracer *Tracer, pid, tid int, execute func()) error {
+		leader, err := tracer.Seize(ctx, pid)
 		if err != nil {
 			return err
 		}
-		if err := tracer.attach(tid); err != nil {
+		// As if the attach had waited for the exec: that is not reported, and the thread is no longer found by its id.
+		if err := ptrace(unix.PTRACE_SEIZE, tid, 0, 0); err != nil {
 			return err
 		}
-		second := tracer.track(tid)
-		if got := ask("\n"); got != "begun" {
-			t.Errorf("the shell began with %q", got)
-		}
+		execute()
 		if stopped, err := leader.Poll(); stopped {
 			t.Error("the leader passes for stopped:", err)
 		}
-		// This comes too late to find the thread by its own id.
-		if err := second.askToStop(); err != nil {
+		if err := tracer.track(tid).askToStop(); err != nil {
 			return err
 		}
 		if err := leader.Wait(ctx); !errors.Is(err, ErrGone) {
@@ -68,10 +81,20 @@ func TestALeaderIsNotStoppedOnceAnExecHasTakenItsID(t *testing.T) {
 		}
 		return nil
 	})
-	if tracer.Close(); err != nil {
-		t.Fatal(err)
-	}
-	if got := ask("alive\n"); got != "alive" {
-		t.Fatalf("the shell said %q", got)
-	}
+}
+
+func TestAThreadStopsThoughAnExecHasCancelledTheRequest(t *testing.T) {
+	amidExec(t, func(ctx context.Context, tracer *Tracer, pid, tid int, execute func()) error {
+		// A request that is never made stands in for one that is cancelled.
+		if err := errors.Join(tracer.attach(tid), tracer.attach(pid)); err != nil {
+			return err
+		}
+		leader := tracer.track(pid)
+		execute()
+		err := leader.Wait(ctx)
+		if leader.Regs.Orig_rax != unix.SYS_EXECVE {
+			t.Errorf("the new program has not stopped before its first instruction: %+v", leader.Regs)
+		}
+		return err
+	})
 }

@@ -56,9 +56,10 @@ func (tr *Tracer) track(tid int) *Thread {
 	return t
 }
 
+// attach has execs reported, since on newer kernels one that ends other threads cancels a request to stop.
 func (tr *Tracer) attach(tid int) error {
 	defer tr.reapMeanwhile()()
-	return ptrace(unix.PTRACE_SEIZE, tid, 0, 0)
+	return ptrace(unix.PTRACE_SEIZE, tid, 0, unix.PTRACE_O_TRACEEXEC)
 }
 
 // Interrupt attaches to a thread and asks it to stop. Follow it with Wait or Poll.
@@ -143,11 +144,7 @@ func (t *Thread) collect() (bool, error) {
 	if t.state == stopped {
 		if status, again, _ := t.wait(unix.WNOHANG); again {
 			// It was a leader, and this is the thread that killed it in an exec.
-			signal := status.StopSignal()
-			if event(status) != 0 {
-				signal = 0
-			}
-			t.release(signal)
+			t.release(signalIn(status))
 		}
 	}
 	for t.state == stopping {
@@ -159,9 +156,9 @@ func (t *Thread) collect() (bool, error) {
 			return true, t.settle(status)
 		}
 		t.state = stopping
-		// A signal came first. Let it be delivered; any stop cancels our request, so make it again.
+		// A signal or an exec came first. Let it go on; any stop cancels our request, so make it again.
 		_ = ptrace(unix.PTRACE_INTERRUPT, t.TID, 0, 0) // if it was killed, the next wait says so
-		_ = ptrace(unix.PTRACE_CONT, t.TID, 0, uintptr(status.StopSignal()))
+		_ = ptrace(unix.PTRACE_CONT, t.TID, 0, uintptr(signalIn(status)))
 	}
 	if t.state == released {
 		return false, ErrGone
@@ -170,6 +167,14 @@ func (t *Thread) collect() (bool, error) {
 }
 
 func event(status unix.WaitStatus) int { return int(status >> 16) }
+
+// signalIn returns the signal that a stop is about to deliver, or zero.
+func signalIn(status unix.WaitStatus) unix.Signal {
+	if event(status) != 0 {
+		return 0
+	}
+	return status.StopSignal()
+}
 
 // settle records the state in which the thread stopped.
 func (t *Thread) settle(status unix.WaitStatus) error {
