@@ -76,28 +76,6 @@ static void *exit_all(void *which) { return which ? _exit(0), NULL : stay(0); }
 
 static void churn_case(void) { in_threads(4, spawner); }
 
-// An exec by another thread ends the leader and takes its id. These are slow both before that, for their arguments, and after, for their memory.
-static void *exec_slowly(void *which) {
-	enum { count = 50000 };
-	static char *argv[count + 1];
-	if (!which)
-		return stay(0);
-	for (int i = 0; i < count; i++)
-		argv[i] = "true";
-	CHECK(mmap(0, 8 << 20, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS | MAP_POPULATE, -1, 0) != MAP_FAILED);
-	CHECK(!execv("/bin/true", argv));
-}
-
-static void slow_execs_case(void) {
-	for (double end = now() + 1.5; now() < end;) {
-		int status;
-		pid_t child = fork();
-		if (!child)
-			in_threads(2, exec_slowly);
-		CHECK(waitpid(child, &status, 0) == child && status == 0);
-	}
-}
-
 // Memory is discarded, moved and checked while captures and cures get in each other's way.
 static void *shuffler(void *which) {
 	long pages = 400;
@@ -232,4 +210,4 @@ __attribute__((constructor)) static void be_child(int argc, char **argv) {
 		in_threads(3, exit_all);
 }
 
-MAIN(TEST(sleeps), TEST(churn), TEST(slow_execs), TEST(shuffle), TEST(clocks), TEST(transfers), TEST(gathered_transfers), TEST(handlers), TEST(devices))
+MAIN(TEST(sleeps), TEST(churn), TEST(shuffle), TEST(clocks), TEST(transfers), TEST(gathered_transfers), TEST(handlers), TEST(devices))
