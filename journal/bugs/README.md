@@ -141,6 +141,7 @@ One file for each: its ids, how it showed, its cause, its fix, its test and its 
 - [Errors passed a sandbox's escape sequences to the terminal](errors-drive-the-terminal.md)
 - [An etcd that took no writes cost a host](etcd-without-writes.md)
 - [A host stood still while a busy disk read its own code](evicted-code.md)
+- [A thread's exec or exit during a stop crashed the program, or failed the capture](exec-during-a-stop.md)
 - [A pause used up the timeout of Inspect's `exec_remote`](exec-remote-timeout.md)
 - [Replacing an API key lost Docker's execs](exec-sealed-with-the-old-key.md)
 - [The documented S3 Express URL reached ordinary S3](express-endpoint.md)
