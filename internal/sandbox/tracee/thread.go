@@ -56,9 +56,10 @@ func (tr *Tracer) track(tid int) *Thread {
 	return t
 }
 
+// attach has execs reported, since on newer kernels one that ends other threads cancels a request to stop.
 func (tr *Tracer) attach(tid int) error {
 	defer tr.reapMeanwhile()()
-	return ptrace(unix.PTRACE_SEIZE, tid, 0, 0)
+	return ptrace(unix.PTRACE_SEIZE, tid, 0, unix.PTRACE_O_TRACEEXEC)
 }
 
 // Interrupt attaches to a thread and asks it to stop. Follow it with Wait or Poll.
@@ -67,10 +68,30 @@ func (tr *Tracer) Interrupt(tid int) (*Thread, error) {
 		return nil, err
 	}
 	t := tr.track(tid)
-	if err := ptrace(unix.PTRACE_INTERRUPT, tid, 0, 0); err != nil && !errors.Is(err, ErrGone) {
+	if err := t.askToStop(); err != nil {
 		return nil, err
 	}
 	return t, nil
+}
+
+// askToStop is for a thread that is running. If it is not found, it may have taken its leader's id in an exec,
+// and whoever waits for that leader now waits for it.
+func (t *Thread) askToStop() error {
+	if err := ptrace(unix.PTRACE_INTERRUPT, t.TID, 0, 0); !errors.Is(err, ErrGone) {
+		return err
+	}
+	for _, other := range t.tracer.threads {
+		if (other.state == stopping || other.state == stopped) && !other.isHeld() {
+			_ = ptrace(unix.PTRACE_INTERRUPT, other.TID, 0, 0) // if it was killed, the next wait says so
+		}
+	}
+	return nil
+}
+
+// isHeld asks the kernel whether the thread with this id is in a stop of ours, which it is not once it has been killed.
+func (t *Thread) isHeld() bool {
+	var mask uint64
+	return sigmask(unix.PTRACE_GETSIGMASK, t.TID, &mask) == nil
 }
 
 // Seize attaches to a thread and waits until it has stopped.
@@ -110,16 +131,20 @@ func Backoff(ctx context.Context, round int) error {
 	return ctx.Err()
 }
 
-// Poll reports whether an interrupted thread has stopped, and has not been killed since.
+// Poll reports whether an interrupted thread has stopped, and has not been killed since. One that has been is not stopped
+// for a while before it is gone: it needs a processor to die, and a leader's id passes to the thread whose exec has killed it.
 func (t *Thread) Poll() (bool, error) {
+	killed := t.state == stopped && !t.isHeld() // first, as only the wait can tell a later stop from ours
+	ok, err := t.collect()
+	return ok && !killed, err
+}
+
+// collect takes what the kernel has to report of the thread, and says whether it was last seen to stop.
+func (t *Thread) collect() (bool, error) {
 	if t.state == stopped {
 		if status, again, _ := t.wait(unix.WNOHANG); again {
 			// It was a leader, and this is the thread that killed it in an exec.
-			signal := status.StopSignal()
-			if event(status) != 0 {
-				signal = 0
-			}
-			t.release(signal)
+			t.release(signalIn(status))
 		}
 	}
 	for t.state == stopping {
@@ -131,9 +156,9 @@ func (t *Thread) Poll() (bool, error) {
 			return true, t.settle(status)
 		}
 		t.state = stopping
-		// A signal came first. Let it be delivered; any stop cancels our request, so make it again.
+		// A signal or an exec came first. Let it go on; any stop cancels our request, so make it again.
 		_ = ptrace(unix.PTRACE_INTERRUPT, t.TID, 0, 0) // if it was killed, the next wait says so
-		_ = ptrace(unix.PTRACE_CONT, t.TID, 0, uintptr(status.StopSignal()))
+		_ = ptrace(unix.PTRACE_CONT, t.TID, 0, uintptr(signalIn(status)))
 	}
 	if t.state == released {
 		return false, ErrGone
@@ -142,6 +167,14 @@ func (t *Thread) Poll() (bool, error) {
 }
 
 func event(status unix.WaitStatus) int { return int(status >> 16) }
+
+// signalIn returns the signal that a stop is about to deliver, or zero.
+func signalIn(status unix.WaitStatus) unix.Signal {
+	if event(status) != 0 {
+		return 0
+	}
+	return status.StopSignal()
+}
 
 // settle records the state in which the thread stopped.
 func (t *Thread) settle(status unix.WaitStatus) error {
@@ -187,7 +220,7 @@ func (t *Thread) RunFor(d time.Duration) {
 	t.state = stopping
 	pause := unix.NsecToTimespec(int64(d))
 	_ = unix.Nanosleep(&pause, nil)
-	_ = ptrace(unix.PTRACE_INTERRUPT, t.TID, 0, 0)
+	_ = t.askToStop()
 }
 
 // StepSignals are those that a step can raise. The kernel would reset the action of one that is blocked or ignored.
