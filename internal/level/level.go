@@ -19,7 +19,7 @@ const (
 	Two Level = 2
 	// Three is what 7865d2df stores: sandbox state 3, and more fields in records.
 	Three Level = 3
-	// Four has sandbox state 4, and every stored field that 7865d2df lacks. It has not been released.
+	// Four is what 0.3.0 stores: sandbox state 4, and every stored field that 7865d2df lacks.
 	Four Level = 4
 
 	// Oldest is the lowest that this build writes.
