@@ -25,6 +25,7 @@ install -Dm755 -t "$root/usr/bin" "$work/forkyard"
 install -Dm644 -t "$root/usr/lib/systemd/system" deploy/systemd/*.service
 install -Dm644 -t "$root/usr/lib/udev/rules.d" deploy/udev/*.rules
 install -Dm644 -t "$root/usr/share/doc/forkyard" CHANGELOG.md docs/*.md
+install -Dm644 -t "$root/usr/share/doc/forkyard/examples" examples/train.py
 install -Dm600 -t "$root/etc/forkyard" deploy/debian/env
 install -Dm755 -t "$root/DEBIAN" deploy/debian/{postinst,prerm}
 install -d "$root/usr/share/bash-completion/completions"
@@ -34,7 +35,8 @@ sed "s/@VERSION@/$version/" deploy/debian/control >"$root/DEBIAN/control"
 dpkg-deb --root-owner-group -Zgzip --build "$root" "$out/forkyard_${version}_amd64.deb" >/dev/null
 
 if [[ $2 == all ]]; then
-	scripts/image.sh "$work/forkyard" "localhost/forkyard:$version" "$out/forkyard-$version-image.tar"
+	# An image's tag cannot have the "+" that comes before the commit.
+	scripts/image.sh "$work/forkyard" "localhost/forkyard:${version/+/_}" "$out/forkyard-$version-image.tar"
 	cp -r deploy/helm "$work/chart"
 	find "$work/chart" -exec touch -d "@$SOURCE_DATE_EPOCH" {} +
 	.cache/helm/bin/helm package --version "$version" --app-version "$version" -d "$out" "$work/chart" >/dev/null
