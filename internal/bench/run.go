@@ -261,7 +261,7 @@ func (r *run) callAs(ctx context.Context, box *client.Sandbox, call work.Call, k
 	return result.Exit, nil
 }
 
-// countGrade records whether a grading command would have passed the default bound on lost time. The benchmark's calls set none.
+// countGrade records whether a grading command stayed within the default bound on lost time. The benchmark's calls set none.
 func (r *run) countGrade(exit *api.Exit) {
 	r.report.Count(report.Grades, 1)
 	bound := api.MaxLost(api.GradingMaxLost.Microseconds(), api.GradingMaxLostShare, exit.Timing.GetRunUs())

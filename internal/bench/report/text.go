@@ -44,7 +44,7 @@ func (r *Report) String() string {
 	line("Answers\t%.0f checked, %.0f wrong, %.0f interrupted; %.0f calls retried, %.0f garbage collections",
 		r.Counts[Checked], r.Counts[Wrong], r.Counts[Interrupted], r.Counts[Retries], r.Counts[Collections])
 	if grades := r.Counts[Grades]; grades > 0 {
-		line("Grades\t%.0f of %.0f would have passed the default max_lost, without its higher CPU weight", r.Counts[GradesWithinBound], grades)
+		line("Grades\t%.0f of %.0f stayed within the default max_lost, without its higher CPU weight", r.Counts[GradesWithinBound], grades)
 	}
 
 	line("\nTime\tsamples\tp50\tp99\tmax")
