@@ -1,9 +1,13 @@
 # What is left to try
 
+This page lists only work that is still open. The open bugs are in [docs/known-issues.md](../docs/known-issues.md) and [docs/rare-issues.md](../docs/rare-issues.md).
+
 ## First
-- One run of `scripts/host-rig.sh slow 7731` had [100 interrupted commands](write-behind.md) on its faster disk. A second run, alone and without two unlanded changes, had none. Run it with those, and read the reasons.
-- The failures on [400 hosts](runs/forty-hosts.md#then-400-hosts), and the two unexplained finds of [the last check](runs/check-of-0fe06602.md).
-- `TestDoctorFromABusyShell` still fails with its guest held to one core, also with tries of 4 s at a lone etcd (one run, on a core that was shared at first).
+- **Pin level 4** before any stored field is added: run `go test ./test/upgrade -run StoredFields -pin` at the commit that is 0.3.0, and list its keys in etcd ([how](../docs/snapshot-format.md#levels)). CI must then upgrade from that commit too.
+- **Commands are interrupted with no fault.** The resume on [400 hosts](runs/fleet-table.md#what-the-table-says) interrupted about 7,600: two thirds as a daemon on a saturated core was late, and the rest for slow reads of the store.
+  Fewer starts and first commands at once on a host of one core may cure the first kind. One run of `scripts/host-rig.sh slow 7731` also had [100](write-behind.md), whose reasons were not recorded. It had the changes to sysfs below, and a run without them had none.
+- **The long suites.** CI does not run `make promises`, `faults-slow`, `model`, `random`, `torture` or `parity` whole, and most have not run whole since before 0.2.0. [runs/](runs/README.md) says what each check reached.
+  `make parity` once showed [four unlisted differences](runs/check-of-0fe06602.md#the-differences-from-a-container), of which three look like load and were not run again.
 
 ## Built, but not in the tree
 These commits are in the history through merges that changed no file. So cherry-pick them: a merge would bring nothing.
@@ -12,42 +16,49 @@ These commits are in the history through merges that changed no file. So cherry-
 |---|---|---|
 | 81fc0d1b, 65aa4b68, 85476646, 17edb08b, in that order | [A command looks up no file of sysfs](tails-of-a-full-host.md#the-lock-is-that-of-sysfs), which all but removes the queue for the kernel's network lock. | It was not compiled after the last commit. `make budgets`, and three alternating pairs on a calm machine. |
 | 16bd7dc9, a7da6561 | A rig for what a dead host costs the other rollouts, and a build to compare it with. | It has never been timed. |
-| 1833622c | [Cloned files](cloned-files.md) on XFS: a first write into 512 MiB takes 24 ms in place of 233. | The copy-up, full-disk and fault tests on XFS, and a capture that skips shared blocks. A salvage needs a cut copy-up to read as the inherited file. |
-| Up to ea9ee6b6 | Commands that wait for the disk give way, and files in use are dropped later. | The tests of pressure and of the full host. |
-| f026657b to 7f1dd700 | Two fixes for SLOW-1, and their journal entry. | The fault tests. A read that is lost twice takes 31 s in place of 2. |
-| 56698ba3 to c3357680 | Cheaper polling of idle sandboxes. | Its gain is unmeasured. |
-| 746acafb | A restore fills unlinked and shared files side by side, for a browser's fork. | It compiles, and has never run. |
-| e76c9990, 516374d8 | Switches that measure each step of a cold resume, and of the pager. | For the first, a run on an idle machine. |
+| e76c9990, 516374d8 | Switches that measure each step of a cold resume, and of the pager. | They predate 0.2.0, and may no longer apply. For the first, a run on an idle machine. |
 
-## Starts
-- [cold-resume.md](cold-resume.md) says what each idea could gain. The largest is a restore beside the fork's commit. The lean command and the short stop are not built.
-- One notice at `exec` in place of two might cost 0.5 ms. Only a shared file of patched pages would reach 0.3. A start on a kernel that lets only a tracer write code is untimed.
-- A first write to a file that anybody has open stops all threads. About one `git status` in five is cold, and we do not know why.
-- `make random` has an unexplained hang, and `make parity` four unlisted differences ([the check](runs/check-of-0fe06602.md)). A whole `make torture` and most of ZDTM have not run on the new restorer.
+These are also only in the history, but later work has taken their place.
+
+| Commits | What | Replaced by |
+|---|---|---|
+| 1833622c | Cloned files on XFS | [Clones in the image server](cloned-files.md) |
+| 0dcce14d, ea9ee6b6 | Commands that wait for the disk give way, and files in use are dropped later. | [Offloads in the background](write-behind.md) |
+| f026657b to 7f1dd700 | Two fixes for SLOW-1 | [New names for late writes](slow-storage-node.md) |
+| 56698ba3 to c3357680 | Cheaper polling of idle sandboxes | [Resting sandboxes](idle-cost.md) |
+| 746acafb | A restore fills unlinked and shared files side by side. | 5dd6a9c1 |
 
 ## The full host
-- The host collapses when it touches its hard limit. Just before, writes fall from about 520 MiB/s to 400 with cores idle. Measure the disk's sustained writes, and how long a write holds its turn.
-- Six runs of a26efc57 were no better than one of ca21a902, so a regression is not excluded. The heap is 3.0 to 3.4 GiB in a pause, and was 2.6.
-- Not begun: kernel memory, finished families, the warm resume, the idle fork, the slow disk, and loads past capacity.
+[The table](runs/host-table.md) says where the time goes.
+- The host uses about 30 cores at its peak, where the aim is 22, so it cannot absorb stolen ones. [host-cpu.md](host-cpu.md) has what could still be spared. Under heavy stealing, letting small offloads pass the limit on the backlog is [the next thing to try](write-behind.md#what-stands-in-the-way).
+- The pause and the resume leave a third of the cores idle while threads wait, and [the cause is unknown](host-cpu.md#idle-cores-in-the-pause-and-the-resume).
+- The slowest forks and wakes [wait for jails to be built](tails-of-a-full-host.md#what-stands-in-the-way). Even the median wake there needs fewer handovers between threads to reach 50 ms.
+- [cold-resume.md](cold-resume.md) says what each idea for a cold resume could gain. The largest is a restore beside the fork's commit.
+- An idle fork takes about 2.4 MiB, where the goal is 2.
+- `forkyard bench real` has not been timed since first writes became cheaper. Real programs have not run on a full host, and neither has `save_every`.
 
-## Scale
-- Before 400 hosts, find why the calm hold on [40](runs/forty-hosts.md) is five times slower than it was. Compare with 4cffd5c6 on four cores at full density, and profile the hold. Four hosts of 4 GiB overcommit a machine of 16.
-- SLOW-1: a host has one witness in flight, and a retry keeps its name. Race a late one against a new name.
-- A pause's second listing reads every family again. It could pass over those whose every member it has seen.
-- The first calls after a resume by label are slow, and a pause across a killed leader has not ended on the code as it is: see [three-members.md](runs/three-members.md).
-- A lone destroy still reads its record at the gateway, which has its route. `deploy/etcd.sh` lacks `--listen-client-http-urls`.
-- A gateway that has had no fork for 5 s hears of a delay up to 250 ms after its next, which can cost a pause by label a round. A pause waits behind its sandbox's queued snapshot.
-- [The long run](runs/long-run.md) did not level off.
+## The fleet
+- A start, a resume and a capture [cost a host of one core too much CPU](starts-on-one-core.md#what-is-left-and-the-roofline). For a resume in 60 s, each sandbox may take about 45 ms, and took 76 on 400 hosts. The later changes to starts have run only on the slice.
+- The [reserve](reserve.md#what-it-does-not-help) helps only a host that has itself paused sandboxes. SIGTERM takes a host with 840 sandboxes 43 to 67 s, where the aim is 30.
+- A group's wait is one core's time for all 16 rollouts. Spreading a group over several small hosts was not tried.
+- The bars for [a slow storage node](slow-storage-node.md#what-stands-in-the-way) are not shown, and every save still waits for one witness. Under load, late packs are probably written again too often.
+- No run on 400 hosts has reached its final `fsck`, or had a fault injected.
+- The first calls after a resume by label read etcd, and a pause by label lists twice. `deploy/etcd.sh` lacks `--listen-client-http-urls`.
+- Hosts' memory had not levelled off at the end of [the long run](runs/long-run.md), which has not been repeated.
 
 ## Failures
-- A host keeps its sandboxes only if it returns before its fence. A killed warden costs 13 s, and nothing is salvaged.
-- Saves still wait 6 to 10 s for a silent storage node. The clients' ten minutes of patience have met only a set clock.
-- `save_every` has not run on `weight` or Ceph. Services have SV-1, take a half-close as a close, and have reached no HTTPS server in a test.
+- What the recoveries after a host's death [cost the other rollouts](recover.md) is unmeasured. The rig is in the table above.
+- A machine that is suspended for longer than its lease [loses its sandboxes](long-lease.md#what-is-left), even if nobody has taken them over.
+- `forkyard report` [forgets the sandboxes of a host that crashes](report-and-export.md), which are the very ones that it should count as voided.
 
-## Clouds and trainers
-- The chart has run on one node, with cgroup v1, and has no etcd. A mistyped bucket is created. Each host lists every image each 10 s.
-- Not run: real Ray, prime-rl, Terminal-Bench, Harbor after 0.26, and `scripts/trainer-costs.py`. verifiers 0.4 through E2B no longer has a test.
+## Real tasks and trainers
+- Sandboxes of several containers share one limit on memory, and have no DNS or separate networks ([compose.md](compose.md#left-to-do)). They have [run only on Linux 7.3](several-containers.md#what-is-left), and `doctor` does not check for `macvlan`.
+- Not run: any cloud, real Ray, prime-rl, Terminal-Bench, SWE-agent itself, and `docker load` of an export or of the released image.
+- Services take a half-close as a close, and have reached no HTTPS server in a test.
+- The chart has run on one node, with cgroup v1, and has no etcd. A mistyped bucket is created, with only a warning in a janitor's log.
 
-## The house and the promises
-- Nine types have over 60 methods, and the documents are over their budget.
-- P97 to P101 have no planted bugs, and P102 and P103 no scene.
+## The source, CI and the manual
+- `Host` has 194 methods, where the aim is under 150. `Gateway` has 157. The gateway and the host still test a record's fields themselves, as the shared `Decide(record, call)` is not built.
+- [CI](ci-lanes.md) takes about 27 minutes, where the aim is 18. Its tests need 15 minutes of all 32 cores, so they must do less work.
+- The random test of the API does not reach the reserve, or the fetch that siblings share. In `make promises`, P102 and P103 have no scene.
+- docs/ has about 41,000 words, where the aim was 16,000 ([why](manual.md)).
