@@ -39,7 +39,7 @@ The guides' blocks ran as written, but for their ports. The systemd units were n
 | No page said how to install the wheel, which Python it needs, or that `make release` needs micromamba. The .deb had the guide to `examples/train.py`, but not that file. | The guide says so, and the .deb has the file. |
 | The guide to deploying did not say that a release has no etcd, on which machines step 5 runs, or how roles learn of the store, as no command names it. | It does. |
 | `aws s3 sync` failed with `NoSuchBucket`, and no step gave the roles the new bucket. | Both are in step 3 of the restore. |
-| "The first resumes wait for the hosts' lease plus 8 s." The first one ended about 13 s after etcd was started. The length of a lease is [read from the store](long-lease.md), and a backup copies only packs. | It is an upper bound. Step 1 warns that only the operator can make sure that the old hosts have stopped. |
+| "The first resumes wait for the hosts' lease plus 8 s." The first one ended about 13 s after etcd was started. The length of a lease is [read from the store](long-lease.md), and a backup does not copy that. | It is an upper bound. Step 1 warns that only the operator can make sure that the old hosts have stopped. |
 | After the restore, `status` listed each host twice, and named three dead hosts as problems for under a minute. Paused rollouts raised `SandboxLost`. | The guide says both. |
 | "3 of 88 would have passed the default max_lost" could mean that 3 had exceeded it. | The report says "stayed within". |
 | The benchmark's page did not say which cluster it uses, or that it needs `base`. The README's example left 17 sandboxes behind. | Both pages say so. |
