@@ -17,13 +17,19 @@ import (
 	"github.com/forkyard/forkyard/internal/store/pack"
 )
 
-// startJudging runs a janitor that judges its start, and gives it the time for that.
-func startJudging(ctx context.Context, t *testing.T, name string, etcd kv.Store, store blob.Store) *Janitor {
+// runJudging runs a janitor that judges its start.
+func runJudging(ctx context.Context, t *testing.T, name string, etcd kv.Store, store blob.Store) *Janitor {
 	j := newJanitor(t, etcd, store)
 	j.config.Self.Name = name
 	j.start.judged.Store(false)
 	go j.Run(ctx)
 	t.Cleanup(func() { time.Sleep(time.Minute) })
+	return j
+}
+
+// startJudging also gives it the time for that.
+func startJudging(ctx context.Context, t *testing.T, name string, etcd kv.Store, store blob.Store) *Janitor {
+	j := runJudging(ctx, t, name, etcd, store)
 	time.Sleep(20 * time.Second)
 	return j
 }
@@ -65,6 +71,25 @@ func TestAColdStartDeletesNothingUntilTheTakeOver(t *testing.T) {
 		}
 		check(t, j.Healthy())
 	})
+}
+
+// Two janitors judge one start, and the take-over goes to the one that finishes first.
+func TestASlowerJanitorDoesNotUndoTheTakeOver(t *testing.T) {
+	for _, behind := range []time.Duration{time.Millisecond, 100 * time.Millisecond, time.Second, 5 * time.Second} {
+		bubble.Test(t, func(t *testing.T) {
+			etcd, store, ctx := kvtest.New(), newBucket(), t.Context()
+			newYard(t, etcd, store).settle()
+			etcd = etcd.Backup()
+			first := runJudging(ctx, t, "first", etcd, store)
+			time.Sleep(behind)
+			second := runJudging(ctx, t, "second", etcd, store)
+			must(first.Fsck(ctx, &api.FsckRequest{TakeOver: true}))
+			time.Sleep(time.Minute)
+			if _, err := second.Collect(ctx, nil); err != nil {
+				t.Errorf("with the second janitor %v behind: %v", behind, err)
+			}
+		})
+	}
 }
 
 func TestJanitorsThatRestartInTurnLockNothing(t *testing.T) {

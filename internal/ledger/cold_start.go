@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/forkyard/forkyard/internal/ledger/kv"
 	"github.com/forkyard/forkyard/internal/level"
 	"github.com/forkyard/forkyard/internal/store/blob"
 )
@@ -24,6 +25,8 @@ const (
 	HostClaimInterval = 10 * time.Second
 	// coldObjectionName is that of an empty object.
 	coldObjectionName = "objection-to-cold-start"
+	// coldStartEnded is the value of coldStartKey after a take-over. A deletion would leave a slower janitor nothing to notice.
+	coldStartEnded = "ended"
 )
 
 // ErrOriginalRuns means that a host or janitor that this etcd does not hear from has objected to a cold start.
@@ -55,10 +58,14 @@ func (l *Ledger) JudgeStart(ctx context.Context, store blob.Store, self Incarnat
 	case objection != nil && !errors.Is(objection, ErrOriginalRuns):
 		return objection
 	}
-	slog.Warn("no host or janitor was still running, so nothing is collected until `forkyard fsck --take-over`")
+	// Another janitor may have judged this start meanwhile, and the operator may already have ended its lock.
 	lock := new(change)
+	lock.require(kv.Unchanged(coldStartKey, m.coldStartRev), ErrConflict)
 	lock.put(coldStartKey, nil)
-	_, err = l.conn.apply(ctx, lock)
+	if _, err = l.conn.apply(ctx, lock); errors.Is(err, ErrConflict) {
+		return objection
+	}
+	slog.Warn("no host or janitor was still running, so nothing is collected until `forkyard fsck --take-over`")
 	return errors.Join(err, objection)
 }
 
@@ -125,8 +132,11 @@ func (l *Ledger) ObjectToColdStart(ctx context.Context, store blob.Store, claim 
 
 // EndColdStart is for an operator who says that no copy of this cluster needs the store.
 func (l *Ledger) EndColdStart(ctx context.Context) error {
+	if l.Level() < level.Four {
+		return nil
+	}
 	unlock := new(change)
-	unlock.delete(coldStartKey)
+	unlock.put(coldStartKey, []byte(coldStartEnded))
 	_, err := l.conn.apply(ctx, unlock)
 	return err
 }

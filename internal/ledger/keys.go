@@ -73,7 +73,7 @@ const (
 	storeMovedKey  = "fy/store-moved" // put when the cluster may move to another copy of its store
 	heardKey       = "fy/mark-heard"  // the asks that the last mark has found, from level 3 on
 	holdKey        = "fy/collection-held"
-	coldStartKey   = "fy/cold-start"  // locks collection until a take-over, from level 4 on
+	coldStartKey   = "fy/cold-start"  // locks collection until a take-over gives it a value, from level 4 on
 	provisionalKey = "fy/provisional" // until a janitor founds the cluster
 	restoredKey    = "fy/restored"
 	witnessKey     = "fy/witness"       // its version is the count of a Witness

@@ -45,7 +45,7 @@ type StoreMark struct {
 	// heard has the asks that were in the store of the mark Stored.
 	heard string
 
-	restoredRev, eraRev, storedRev, movedRev, savedRev int64
+	restoredRev, eraRev, storedRev, movedRev, savedRev, coldStartRev int64
 }
 
 // Era changes whenever a restore is declared.
@@ -74,7 +74,8 @@ func (g *StoreGuard) GetStoreMark(ctx context.Context) (StoreMark, error) {
 	mark.witness, mark.eraRev = decodeWitness(res.Replies[4].One(), res.Replies[5].One()), res.Replies[4].One().Rev
 	mark.awaited, _ = binary.Uvarint(res.Replies[6].One().Value)
 	mark.storedRev, mark.movedRev, mark.Wanted = res.Replies[1].One().Rev, res.Replies[6].One().Rev, res.Replies[7].One().Rev > mark.Rev
-	mark.ColdStart = res.Replies[11].One().Rev != 0
+	coldStart := res.Replies[11].One()
+	mark.ColdStart, mark.coldStartRev = coldStart.Rev != 0 && string(coldStart.Value) != coldStartEnded, coldStart.Rev
 	if res.Replies[10].One().Rev == 0 {
 		g.conn.provisional.Store(false)
 	}
