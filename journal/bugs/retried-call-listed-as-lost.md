@@ -1,6 +1,6 @@
 # `lost_calls` lists a retried call that was saved
 
-**Ids:** CF-4. [An independent check](../runs/check-of-17b9944e.md#cf-4-lost_calls-lists-a-saved-command) found it. It is fixed.
+**Ids:** CF-4. [An independent check](../runs/check-of-17b9944e.md#cf-4-lost_calls-lists-a-saved-command) found it. It is fixed, but for the narrow case below.
 
 **How it shows.** The answer to a command's first try is lost, a retry gets the result, and a pause saves the sandbox. After `recover`, `lost_calls` has the command, and a replay is `Diverged`. The same went for writes, and for the Go client.
 
