@@ -27,7 +27,7 @@ Unless a row says otherwise, the cluster was the fault tests' rig: three etcd me
 | `make upgrade FROM=7865d2df` | Passed. |
 | `make random RANDOM_FOR=2m` | Passed. |
 | `make model` | **Cut** after 39 minutes at the lowest priority, with no failure. All ten models held, and their 74 broken variants were caught. The simulation passed 10,000 seeds with long leases and 10,000 with groups, and was stopped after about 2,500 of its plain seeds. |
-| `simulate.sh crashes`, and then `simulate.sh bugs` | The first passed, with 288 crashes. The second was **cut** after 250 s, when it had caught the first 2 of its 28 bugs. |
+| `simulate.sh crashes`, and then `simulate.sh bugs` | The first passed, with 288 crashes. The second was **cut** after 250 s, when it had caught the first 2 of its 28 bugs, and had looked for the third for over two minutes. |
 | Four cases of `make faults-slow`, seed 96166 | **Failed** (LC-2). The planted bugs "no fencing wait" and "a fence that is not reported" were caught. `TestTwelveHoursLater` was **cut** during its last collection, by the checker's limit of 11 minutes. Its record had no violation but that it was not whole. |
 
 ## What was promised, and how the checker's own record tested it
