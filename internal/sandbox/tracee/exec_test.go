@@ -98,3 +98,29 @@ func TestAThreadStopsThoughAnExecHasCancelledTheRequest(t *testing.T) {
 		return err
 	})
 }
+
+// A restore lets threads go one by one, so the first can exec before the last has been let go.
+func TestAnExecDuringAReleaseDoesNotKillTheNewProgram(t *testing.T) {
+	amidExec(t, func(ctx context.Context, tracer *Tracer, pid, tid int, execute func()) error {
+		leader, leaderErr := tracer.Seize(ctx, pid)
+		second, secondErr := tracer.Seize(ctx, tid)
+		if err := errors.Join(leaderErr, secondErr); err != nil {
+			return err
+		}
+		if err := errors.Join(leader.TraceChildren(), second.TraceChildren()); err != nil {
+			return err
+		}
+		tracer.Release([]*Thread{second})
+		go execute()
+		var status unix.WaitStatus
+		for round := 0; event(status) != unix.PTRACE_EVENT_EXIT; round++ {
+			_, _ = unix.Wait4(pid, &status, unix.WALL|unix.WNOHANG, nil)
+			if err := Backoff(ctx, round); err != nil {
+				return err
+			}
+		}
+		// This is what a detach leaves if it comes after the kill and before that stop.
+		leader.state, tracer.lost = released, true
+		return nil
+	})
+}

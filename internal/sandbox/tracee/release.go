@@ -20,6 +20,7 @@ const longestRelease = time.Second
 func (tr *Tracer) Release(threads []*Thread) {
 	var waves [lastWave + 1][]*Thread
 	threads = slices.DeleteFunc(slices.Clone(threads), func(t *Thread) bool { return !t.Stopped() })
+	tr.disarm()
 	tr.findLeaders(threads)
 	for _, t := range threads {
 		waves[t.wave()] = append(waves[t.wave()], t)
@@ -34,6 +35,16 @@ func (tr *Tracer) Release(threads []*Thread) {
 			if wave = slices.DeleteFunc(wave, (*Thread).isBack); len(wave) == 0 || Backoff(ctx, round) != nil {
 				break
 			}
+		}
+	}
+}
+
+// disarm keeps the tracer's end from killing what it has rebuilt. A thread that has been let go may exec, which kills its siblings.
+// One of those that we then fail to detach is let go only by that end, and the kernel would kill the new program with it.
+func (tr *Tracer) disarm() {
+	for _, t := range tr.threads {
+		if t.Stopped() {
+			_ = t.setOptions(t.options &^ unix.PTRACE_O_EXITKILL) // fails only if it was killed
 		}
 	}
 }

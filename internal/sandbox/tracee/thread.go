@@ -260,7 +260,7 @@ const callStop = unix.SIGTRAP | 0x80
 func (t *Thread) Stopped() bool { return t.state == stopped }
 
 // TraceChildren makes the threads and processes that a Batch clones start out stopped (see Call.Child). The
-// thread and its clones are killed if the tracer dies before it has detached. Their batches bypass seccomp.
+// thread and its clones are killed if the tracer dies before a Release. Their batches bypass seccomp.
 func (t *Thread) TraceChildren() error {
 	const clones = unix.PTRACE_O_TRACEFORK | unix.PTRACE_O_TRACECLONE | unix.PTRACE_O_EXITKILL
 	return t.setOptions(t.options | callOptions | clones)
