@@ -48,6 +48,9 @@ func (s *Sandbox) download(ctx context.Context, path string, w io.Writer, accept
 			s.observe(res.Generation)
 			target.Generation = max(target.Generation, res.Generation)
 			checksum = res.Checksum
+			if out.offset+uint64(len(res.Data)) > longestSearchedRead {
+				out.sum.ignored = nil
+			}
 			if s.history != nil {
 				out.sum.add(res.Data)
 			}
