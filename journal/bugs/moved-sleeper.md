@@ -9,7 +9,7 @@ Such a sandbox was not parked until that sleep ended. A capture or a freeze also
 stays on the run queue for a while after it falls asleep. If the load balancer moves it to another CPU meanwhile, the field is set to zero, and stays so until the thread runs again.
 Zero was taken for "unknown", and a sleep of unknown length is not idle.
 
-**Fix.** Such a sleep counts from when its thread was first seen with its present number of context switches, which the meter already notes. Like the scheduler's time, that is never early.
+**Fix.** Such a sleep counts from when its thread was first seen with its present number of context switches, which the meter already notes. That is never early, unless the id has passed to another thread ([LR-3](../runs/check-of-2713ecba.md#finds)).
 
 **What was rejected.** `se.avg.last_update_time` survives the move. But its clock slows with the CPU's frequency, jumps when the CPU goes idle, and leaves out a cgroup's throttled time, so a timeout could end early.
 

@@ -39,4 +39,5 @@ Measurements, reviews and checks, each of the commit that it names. The raw figu
 - [A check of 2c40d0ad: clones, recovery, holds and shapes](check-of-2c40d0ad.md)
 - [A check of 17b9944e: several containers, replays, the pager and vectors](check-of-17b9944e.md)
 - [A check of 2b7b2049: partitions, both leases and the reserve](check-of-2b7b2049.md)
+- [A check of 2713ecba: execs, wakes, sleepers and replayed reads](check-of-2713ecba.md)
 - [Figures and checks of earlier builds, from the manual](earlier-builds.md)
