@@ -101,8 +101,10 @@ var plants = []struct {
 	patches  []patch
 }{
 	{"acknowledging before upload", check.Saved, func(t *trial) { t.originDestroyed(false) }, []patch{
-		{"internal/store/pack/uploader.go", "if err := u.store.Put(u.ctx, id.String(), data); err != nil {",
-			"time.AfterFunc(time.Second, func() { u.store.Put(context.Background(), id.String(), data) }); if err := error(nil); err != nil {"},
+		{"internal/store/pack/late.go", `"slices"`, `"slices"; "time"`},
+		// The uploader reuses a pack's buffer once its put has returned.
+		{"internal/store/pack/late.go", "return u.store.Put(ctx, id.String(), data)",
+			"data := slices.Clone(data); time.AfterFunc(time.Second, func() { u.store.Put(context.Background(), id.String(), data) }); return nil"},
 	}},
 	{"a shared writable page", check.Isolated, (*trial).siblingsWrite, []patch{
 		{"internal/sandbox/process/memory.go", `"cmp"`, `"cmp"; "sync"`},
