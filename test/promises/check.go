@@ -16,7 +16,7 @@ import (
 	"strings"
 )
 
-const promises = 103
+const promises = 110
 
 var titles = map[string]string{
 	"P1": "a snapshot gives the same bytes", "P2": "a pause gives the same bytes", "P3": "saves outlive their host and a storage node",
@@ -356,7 +356,7 @@ func (k *checker) errorType(c *Call) {
 	case "INTERRUPTED": // a command's is not in Err
 		ok = c.Op == "read" && k.jobWasHarmed(c)
 	case "INVALID": // it takes a while to hear that a host is back
-		ok = find(k.faults, func(f *Call) bool {
+		ok = k.awaitedTakeOver(c) || find(k.faults, func(f *Call) bool {
 			return c.Host != "" && f.Start < c.End && f.End+15 > c.Start && (f.Host == c.Host || f.Host == "" || !strings.HasPrefix(f.Host, "host") && !strings.HasPrefix(f.Host, "store"))
 		}) != nil
 	case "NOT_FOUND":
@@ -369,9 +369,45 @@ func (k *checker) errorType(c *Call) {
 	k.hold(promise, ok, "the promises do not allow this error here", c)
 }
 
+// The reasons of two errors that are right only in one situation each.
+const (
+	fullStop    = "every host and janitor was stopped at once"
+	shortMemory = "its host is short of memory"
+)
+
+// awaitedTakeOver says that c is a collection that was refused for a full stop, between that and the take-over that followed it.
+func (k *checker) awaitedTakeOver(c *Call) bool {
+	return c.Op == "collect" && strings.Contains(c.Msg, fullStop) && find(k.faults, func(f *Call) bool {
+		if f.Msg != "no cluster" || f.Start > c.End {
+			return false
+		}
+		unlocked := find(k.calls, func(o *Call) bool { return o.Op == "take over" && o.End > f.End })
+		return unlocked != nil && unlocked.End > c.Start
+	}) != nil
+}
+
+// besideHog says that a sandbox was on a host that a scene was filling past its memory, at some time between since and the end of c.
+func (k *checker) besideHog(c *Call, since float64) bool {
+	var hosts []string
+	for _, seen := range k.ofBox[c.Box] {
+		if seen.Op == "where" && seen.End < c.End {
+			if seen.End < since {
+				hosts = nil
+			}
+			hosts = append(hosts, seen.Host)
+		}
+	}
+	return find(k.calls, func(hog *Call) bool {
+		return hog.isHog() && hog.Start < c.End && hog.End > since && slices.Contains(hosts, k.made[hog.Box].Host)
+	}) != nil
+}
+
+// isHog says that c is one of the commands with which the scene "host overfull" fills a host.
+func (c *Call) isHog() bool { return c.Op == "graded" && c.For == "P44" && c.Program == "" }
+
 // jobWasHarmed says whether the record bears out a read that was Interrupted for a background job. A command reports such harm
 // once, and so does the first read, which leaves it for the command. So a fault must have come since the last of those,
-// and the next command must be Interrupted too.
+// and the next command must be Interrupted too. An overfull host counts as a fault only if the error gives that as its reason.
 func (k *checker) jobWasHarmed(read *Call) bool {
 	since, reported, denied := 0.0, math.Inf(1), math.Inf(1) // with no command before it, the harm may be inherited
 	for _, c := range k.ofBox[read.Box] {
@@ -386,9 +422,10 @@ func (k *checker) jobWasHarmed(read *Call) bool {
 			denied = min(denied, c.End)
 		}
 	}
-	return reported <= denied && find(k.faults, func(f *Call) bool {
+	fault := find(k.faults, func(f *Call) bool {
 		return f.Start < read.End && f.End+5 > since && !strings.HasPrefix(f.Host, "gateway") && !strings.HasPrefix(f.Host, "janitor")
-	}) != nil
+	})
+	return reported <= denied && (fault != nil || strings.Contains(read.Msg, shortMemory) && k.besideHog(read, since))
 }
 
 // saves judges whether a sandbox could be paused and brought back, and what its program found then.
