@@ -479,6 +479,7 @@ One file for each: its ids, how it showed, its cause, its fix, its test and its 
 - [A transfer that was half done swallows a reset](swallowed-reset.md)
 - [A take-over let calls in before it had found compacted states](take-over-before-moves.md)
 - [A full store cannot be taken over](take-over-of-a-full-store.md)
+- [A take-over is undone by another janitor's judgement of a cold start](take-over-undone.md)
 - [An E2B template whose start command was killed for memory was published](template-killed-for-memory.md)
 - [A script that had just been written was "Text file busy"](text-file-busy.md)
 - [A thaw could miss a thread, and nobody was told](thaw-misses-a-thread.md)

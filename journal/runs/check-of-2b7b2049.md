@@ -10,8 +10,8 @@ Unless a row says otherwise, the cluster was the fault tests' rig: three etcd me
 | What happened | State |
 |---|---|
 | With a lease of 5 s, all roles and etcd were killed at once. The four failovers took 20.4 to 22.2 s from etcd's return. The hosts took no work for the first 17 s, which fits the wait of 15 s [after a full stop](../../docs/failures.md#after-a-full-stop). | Open: LC-1. Idle cores may bring it under 20 s. |
-| The planted bug "acknowledging before upload" patches a line of `pack/uploader.go` that 129a24d4 moved to `late.go`. So `TestPlantedBugsAreCaught` fails, and nothing shows that the checker catches a broken first promise. The text of the other planted bugs, those of `simulate.sh` included, is still there. | Open, in the tests: LC-2 |
-| `make promises` objects to two documented answers under P56. One is the `Invalid` of a collection between a full stop and `fsck --take-over`. The other is a read that is `Interrupted` because an overfull host had held a background job. | Open, in the tests: LC-3 |
+| The planted bug "acknowledging before upload" patches a line of `pack/uploader.go` that 129a24d4 moved to `late.go`. So `TestPlantedBugsAreCaught` fails, and nothing shows that the checker catches a broken first promise. The text of the other planted bugs, those of `simulate.sh` included, is still there. | LC-2, [mended](#what-was-mended) |
+| `make promises` objects to two documented answers under P56. One is the `Invalid` of a collection between a full stop and `fsck --take-over`. The other is a read that is `Interrupted` because an overfull host had held a background job. | LC-3, [mended](#what-was-mended) |
 | HS-1 said that a host which is suspended for 7 s loses its sandboxes, and the promises say that one keeps them for 25 s. With the default lease, a host that was frozen for 24 s kept all. | HS-1's row now names the lease. |
 | The build calls itself 0.2.0, so the log of `make upgrade` does not tell the two builds apart. | The release needs its number. |
 
@@ -66,3 +66,39 @@ None did beyond what was decided, which is that the failover in 20 s (P31) now n
 ## Not reached
 - The other scenes of `make promises`, the rest of `make faults-slow`, `make torture` and `make parity`.
 - The providers, E2B's and Docker's clients, services, egress, `forkyard export` and `forkyard report`.
+
+## What was mended
+Another engineer than the checker did this on 2713ecba, and changed no product code. The runs found one new bug, [LC-4](../bugs/take-over-undone.md).
+
+- **LC-2.** "Acknowledging before upload" now patches `late.go`. It also copies the pack, as the uploader reuses that buffer, so the checker cannot catch it for a corrupt pack instead. All seven planted bugs of `test/faults`, both builds with a wrong clock and the 28 of `simulate.sh` apply and compile. The models have not changed since the check.
+- **LC-3.** Both answers are documented: the first in [failures.md](../../docs/failures.md#after-a-full-stop), and the second in [lost-time.md](../../docs/lost-time.md#background-jobs), as a host that throttles a sandbox for what others did. In the record, that sandbox was on the overfull host, its next command was `Interrupted`, and the read was right when repeated.
+  The checker accepts each only with its stated reason and in that situation, and the scene now records its take-over. Six new falsified records guard those bounds.
+- The promises hold for every cluster again, and `list.md` has P104 to P110.
+
+The machine was shared, and each run had three or four cores unless its row says otherwise.
+
+| Run | Result |
+|---|---|
+| The record of seed 732082, judged again | The read is accepted. The collection is accepted only in a copy to which a line for the take-over was added by hand. In that copy, 31 falsified records were caught, and one had no place. P22 and P31 are broken as before. |
+| That copy, with `Interrupted` removed from the command after the read | The read was still accepted, as a command that overlapped it was `Interrupted` too, which the checker has always allowed. With both removed, it was rejected. |
+| The record of seed 106715, judged again | P56 held. P22 was broken as before, and so was P31, as this checker's limit is for the short lease. |
+| `make promises`, the scenes "host overfull" and "everything restarted at once", seed 277785 | **Failed** for LC-4 (P34, P56 and P66), and was not repeated. The checker accepted the collection before the take-over, and rejected the two after one. All six new falsified records were caught, and six older ones had no place. The four failovers took 17.3 to 17.8 s from etcd's return, so LC-1 did not show. |
+| `TestPlantedBugsAreCaught` and `TestTwelveHoursLater`, seed 202730 | Passed. All seven bugs were caught. |
+| `TestClocksJump`, `TestSlowingTheStoreEarnsNoExcuse` and `TestFailoverBesideASecondFault`, seed 471167 | Passed. |
+| `TestDeepChain`, seed 560970, and the S3 client on Ceph | Passed. |
+| `TestFailover`, `TestOriginAndStorageNodeDestroyed` and `TestHostDiesMidSnapshotDuringCollection` with `-lease 30s`, seed 71804 | Passed. Failovers took 32.7 to 40.5 s. |
+| `simulate.sh bugs` on one core, and two copies that started further down its list, with 45 s and with three minutes for each bug | All three were **cut.** Together they caught 20 of the 28 bugs, and none ran through its 3,000 seeds uncaught. The third bug needed 1,137 seeds and about a quarter of an hour. |
+| `make parity`, two projects at once | **Failed, and was cut** after 19 minutes. See below. |
+
+The eight undecided bugs are: a janitor overlooks an extension; a commit ignores that its upload is closed, or that a holder changed; a fork ignores that its source changed; a pending fork's children show; an undone fork goes on; a member that has changed is overwritten; and a member keeps its revision.
+
+In `make parity`, requests, fastify and commons-io had only listed differences. These four were not listed, and none was run again:
+
+| Test | Where | What it showed |
+|---|---|---|
+| psutil's `test_interrupts` | Alone, and under captures | Two readings of the busy machine's interrupts were 1,627 and 558 apart, and may be 500, as in [an earlier check](check-of-0fe06602.md). |
+| psutil's `test_num_ctx_switches` | Under captures | Two readings of its own context switches differed by two. |
+| tornado's `RunnerGCTest.test_gc` | Under captures | It failed, and the cause was not found. |
+| pexpect's `test_existing_spawn` | Alone | It failed in the container, and passed in the sandbox. |
+
+**Not reached:** both long pauses; the schedule, the outages and the main job with `-lease 30s`; pexpect under captures, watchdog, and parity's other four projects.
