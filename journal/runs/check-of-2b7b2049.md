@@ -98,7 +98,7 @@ In `make parity`, requests, fastify and commons-io had only listed differences. 
 |---|---|---|
 | psutil's `test_interrupts` | Alone, and under captures | Two readings of the busy machine's interrupts were 1,627 and 558 apart, and may be 500, as in [an earlier check](check-of-0fe06602.md). |
 | psutil's `test_num_ctx_switches` | Under captures | Two readings of its own context switches differed by two. |
-| tornado's `RunnerGCTest.test_gc` | Under captures | It failed, and the cause was not found. |
+| tornado's `RunnerGCTest.test_gc` | Under captures | Its own timeout of 0.2 s fired. The cause was not looked for. |
 | pexpect's `test_existing_spawn` | Alone | It failed in the container, and passed in the sandbox. |
 
 **Not reached:** both long pauses; the schedule, the outages and the main job with `-lease 30s`; pexpect under captures, watchdog, and parity's other four projects.
