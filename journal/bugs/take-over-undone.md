@@ -1,6 +1,6 @@
 # A slower janitor undid the take-over after a full stop
 
-**Ids:** none. `TestTheDefaultLease` found it in a run of CI, and it is fixed. No data was at risk.
+**Ids:** LC-4. `TestTheDefaultLease` found it in a run of CI, and [`make promises`](../runs/check-of-2b7b2049.md#what-was-mended) met it too, with seed 277785. It is fixed. No data was at risk.
 
 **How it showed.** All roles were stopped and started again, and `fsck --take-over` succeeded. Every collection after that was still `Invalid`, and asked for a take-over.
 
