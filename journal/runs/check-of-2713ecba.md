@@ -50,3 +50,10 @@ Its error said that its host had started afresh. The recorded host's log shows n
 
 ## Not reached
 The whole of `make torture`, the providers under a fault, Go's replays beyond their own tests, and other kernels.
+
+## A reading of the last changes
+Another engineer read the fixes of LR-1 and LR-2, the moved planted bug of `test/faults`, and the two answers that `make promises` now accepts. They ran nothing, and found no blocker.
+
+- If a daemon dies while it lets a restored program go, the threads that it still holds now run with the restorer's registers until their jail is killed. They used to be killed at once. That sandbox is lost either way.
+- The checker's words for an overfull host also match a reason for queueing, so it accepts slightly more than is documented.
+- Beside 0.2.0's rules, [docs/lost-time.md](../../docs/lost-time.md) is narrower in places. A short wait for a sibling's first write that only lacks cores is no slowdown, which the changelog now says. Short waits for the host do not stop a `timeout`, and the limit of two minutes is stated only for disk and storage. Whether the last two differ from what 0.2.0 did was not tested.
