@@ -108,5 +108,7 @@ The bar was 18 minutes on 32 cores, and it is missed. The wide lanes fill the ma
 | 7a8b20fd | **Stopped** after 37 minutes, beside other work. `stock` and two other tests passed their time limits, and those two now have cores of their own. `TestCounts` found a fault in the [reserve](reserve.md), which 92d8ac20 fixes. A test of downloads had not followed the API. |
 | 7b7642e1 | **Stopped** after 12 minutes. `TestForksShareAndDiverge` found that a snapshot's size left out a pack that arrived late, just before it would have been sent again, which b548058a fixes. `TestCounts` was unsteady, as its store took deletions one at a time. |
 | 567c6929 | Passed in 26 min 49 s, on an idle machine. |
+| 2b7b2049, the same code | **Failed** in three lanes, in 33 minutes. Only the tests' names were kept, so the causes are inferred from bugs that we then reproduced: [a moved sleeper](bugs/moved-sleeper.md) for `TestShapes`, [an exec during a stop](bugs/exec-during-a-stop.md) for `churn`, and [parks that keep a call out](bugs/parks-keep-a-call-out.md) for a lane that ran into its limit. All three were in the product. A failed run now ends with each failure's message. |
+| 2713ecba | **Failed** in one test, in 32 minutes, on an Intel Xeon. The product's fault again: [a slower janitor undid a take-over](bugs/take-over-undone.md). |
 
 The record of times was refreshed after 6a4b0d52: each time is the mean of the old and the new, and each peak is the greater. The tests use about 28,000 core-seconds, which is 15 minutes of all 32 cores, so scheduling alone is unlikely to meet the bar.
