@@ -19,6 +19,7 @@ Measurements, reviews and checks, each of the commit that it names. The raw figu
 - [Where the fleet's time goes](fleet-table.md)
 - [Eight hosts on real machines](eight-hosts.md)
 - [Where a full host's time goes](host-table.md)
+- [One host's figures for the release after 0.2.0](final-figures.md)
 - [An independent check after the pager and the policy were rewritten](independent-check-2.md)
 - [A third independent check: deltas, reused disks and lazy pauses](independent-check-3.md)
 - [A small main job for two hours](long-run.md)
