@@ -7,7 +7,8 @@ The machines were AMD EPYC VMs of 32 cores and 128 GiB that ran nothing else, th
 
 ## Every run of `weight`
 The seeds were 1203190878 (a), 3387093064 (b) and 2148545210 (c). Each run had 916 correct rollouts, and no wrong answer, failed rollout or `Interrupted`.
-Runs on one VM are in order. The disk of VM F sustained 3,064 MiB/s, and that of G 2,458.
+Runs on one VM are in order. The disk of VM F sustained 3,064 MiB/s, that of G 2,458, and that of H 2,969.
+e158e142 and e6dcf951 are 2b7b2049 with later bug fixes. A run that loses over 100 core-seconds may be repeated once, and the runs on H repeat the first two on G. None on F was repeated.
 
 | VM | Commit | Seed | Stolen core-seconds (until the pause) | Group wait: p50; p99, s | p99 over the floor's | Pause; resume, s | Rollouts a core-hour | Fork 16 p99, ms | Resume p99, ms: resident; parked; cold | Cores in the busiest 5 s | Grades within `max_lost` |
 |---|---|---|---|---|---|---|---|---|---|---|---|
@@ -20,18 +21,21 @@ Runs on one VM are in order. The disk of VM F sustained 3,064 MiB/s, and that of
 | G | e158e142 | a | 1,255 (295) | 27.4; 32.5 | 9.32 | 14.5; 20.6 | 883 | 8,754 | 513; 2,711; 2,632 | 30.3 | 738 of 1,175 |
 | G | e158e142 | b | 109 (49) | 11.0; 14.6 | 4.26 | 16.6; 12.2 | 949 | 2,479 | 1,191; 1,638; 1,277 | 30.5 | 881 of 1,182 |
 | G | e158e142 | c | 27 (2) | 3.7; 5.1 | 1.46 | 13.7; 9.9 | 1,069 | 539 | 95; 371; 369 | 30.4 | 1,239 of 1,257 |
+| H | e6dcf951 | a | 35 (2) | 4.5; 5.6 | 1.60 | 14.4; 10.4 | 1,053 | 823 | 127; 654; 533 | 30.6 | 1,209 of 1,259 |
+| H | e6dcf951 | b | 4 (1) | 5.0; 7.2 | 2.09 | 14.5; 9.6 | 1,032 | 1,356 | 175; 803; 664 | 31.4 | 1,102 of 1,220 |
 
 Each seed's floor was measured on G, just before its run there. The floors' p50 and p99 were 2.10 and 3.49 s (a), 2.06 and 3.42 s (b), and 2.24 and 3.51 s (c), with 35, 1 and 13 core-seconds stolen.
-The ratios of F therefore divide by another VM's floor. The runs on G were not in turn with any other build.
+The ratios of F and H therefore divide by another VM's floor. The runs on G and H were not in turn with any other build.
 
 ## What they say
-- **On a calm machine the host is near 1.5 times the floor, but it does not stay there when cores are stolen.** It uses 29 to 31 of 32 cores at its peak, so the aim of 22 is missed, and it has nothing to absorb a loss with.
+- **On a calm machine the host takes 1.2 to 2.1 times the floor, and far more when cores are stolen.** So the bar of 1.5 on every run is missed. It uses 29 to 31 of 32 cores at its peak, where the aim is 22, and has nothing to absorb a loss with.
+- **The later fixes may have cost something.** On each seed their calm run waited 10 to 21% longer than 2b7b2049's. They ran on other VMs, so we cannot tell a regression from the machines' differences. Three alternating pairs would.
 - **The first pair is the cleanest comparison.** Group wait fell from 13.7 to 5.1 s, and rollouts per core-hour rose 1.12 times. The third pair's gains are too large, because only the older build lost cores.
 - **Stolen time may not be the whole disturbance.** On G, 49 core-seconds stolen before the pause went with a wait of 14.6 s. Neighbours may also slow the cores that they do not steal, which we did not measure.
 - The resume of everything is no shorter than 0.2.0's.
 
 ## Real projects
-Each run was `forkyard bench real --seed SEED` with the driver of ddd7fb94, on a new cluster of one host of 64 GiB with a directory as the store, on a third VM of the same kind. All 1,152 answers of each run were right.
+Each run was `forkyard bench real --seed SEED` with the driver of ddd7fb94, on a new cluster of one host of 64 GiB with a directory as the store, on another VM of the same kind. All 1,152 answers of each run were right.
 A cell has the ratio to the container, and in brackets that of the calls alone. The runs are in order.
 
 | Commit | Seed | Stolen core-seconds | `django` | `zod` | `ripgrep` | `database` | `browser` | The browser's snapshot; resume, ms |
