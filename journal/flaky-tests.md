@@ -358,3 +358,15 @@ These ran on crowded cores of a machine at a load of 70 to 180. Only [`TestCount
 | The tests of recoveries, holds, the default lease, a salvage after a fence and a drill, in Go | Each passed 6 runs of 6 under the race detector. |
 | The Python tests of recoveries, silent hosts, clones, Compose, Docker's ports, the manual and the training loop | Each passed once or twice. |
 | `test/stock` on Debian's 7.3, on four cores | It passed once, in 510 s of its 720. `TestDoctorFromABusyShell` took 56 s of its 360. |
+
+## Two failures of CI on 3ef53f4
+**`test/stock` passed its 12 minutes on the newest kernel. The cause is not proved, and it can happen again.** The earlier tests had taken 444 s, where all of them take about 435.
+`TestAKillAtAnOuterLimitIsALoss` had then run for 276 s. The kernel had killed the expected process after about 30 s, and the test was waiting for a command in one of its two sandboxes. The host's log was not kept.
+
+We ran that test in twelve more guests, which were short of cores. All 28 runs that we let finish passed, in 55 to 211 s. We looked into eight runs at their 120th second.
+In two, the surviving sandbox's process of 520 MiB was stopped under ptrace after the kill, and in two more it was waiting for a page. So the host probably goes on with an offload or a park that it began during the shortage, which takes an emulated guest minutes, and the next command waits for that.
+A hang, or a regression from [the changes to the tracer](bugs/exec-during-a-stop.md), is not excluded. The same test passed on Linux 6.12 in that run, and on both kernels in the run before.
+
+The limit was left as it is. The next step is to keep the host's log when the package times out, and then to give up an offload whose shortage has ended.
+
+**`test_bad_replies_for_a_neighbours_copy_of_a_file_are_not_scored` never saw its command reach the store.** It has cores of its own, but five of those guests were running on them. We infer that its `timeout 2` ended first.

@@ -3,11 +3,13 @@
 This page lists only work that is still open. The open bugs are in [docs/known-issues.md](../docs/known-issues.md) and [docs/rare-issues.md](../docs/rare-issues.md).
 
 ## First
+- **`test/stock` can pass its time limit in CI,** as [one of its tests takes from one minute to over four](flaky-tests.md#two-failures-of-ci-on-3ef53f4).
+- **The last bug fixes may have cost speed.** Their group waits were [10 to 21% longer](runs/final-figures.md), but on other machines. Time them in turn with 2b7b2049.
 - **Pin level 4** before any stored field is added: run `go test ./test/upgrade -run StoredFields -pin` at the commit that is 0.3.0, and list its keys in etcd ([how](../docs/snapshot-format.md#levels)). CI must then upgrade from that commit too.
 - **Commands are interrupted with no fault.** The resume on [400 hosts](runs/fleet-table.md#what-the-table-says) interrupted about 7,600: two thirds as a daemon on a saturated core was late, and the rest for slow reads of the store.
   Fewer starts and first commands at once on a host of one core may cure the first kind. One run of `scripts/host-rig.sh slow 7731` also had [100](write-behind.md), whose reasons were not recorded. It had the changes to sysfs below, and a run without them had none.
 - **The long suites.** CI does not run `make promises`, `faults-slow`, `model`, `random`, `torture` or `parity` whole, and most have not run whole since before 0.2.0. [runs/](runs/README.md) says what each check reached.
-  `make parity` once showed [four unlisted differences](runs/check-of-0fe06602.md#the-differences-from-a-container), of which three look like load and were not run again.
+  The latest `make parity` was cut short, and showed [four unlisted differences](runs/check-of-2b7b2049.md#what-was-mended).
 
 ## Built, but not in the tree
 These commits are in the history through merges that changed no file. So cherry-pick them: a merge would bring nothing.
@@ -35,7 +37,7 @@ These are also only in the history, but later work has taken their place.
 - The slowest forks and wakes [wait for jails to be built](tails-of-a-full-host.md#what-stands-in-the-way). Even the median wake there needs fewer handovers between threads to reach 50 ms.
 - [cold-resume.md](cold-resume.md) says what each idea for a cold resume could gain. The largest is a restore beside the fork's commit.
 - An idle fork takes about 2.4 MiB, where the goal is 2.
-- `forkyard bench real` has not been timed since first writes became cheaper. Real programs have not run on a full host, and neither has `save_every`.
+- `forkyard bench real` [misses its goal](../docs/performance.md#real-projects) for four of five projects, and the browser's snapshot is a third slower than in 0.2.0, for an unknown cause. Real programs have not run on a full host, and neither has `save_every`.
 
 ## The fleet
 - A start, a resume and a capture [cost a host of one core too much CPU](starts-on-one-core.md#what-is-left-and-the-roofline). For a resume in 60 s, each sandbox may take about 45 ms, and took 76 on 400 hosts. The later changes to starts have run only on the slice.
@@ -59,6 +61,6 @@ These are also only in the history, but later work has taken their place.
 
 ## The source, CI and the manual
 - `Host` has 194 methods, where the aim is under 150. `Gateway` has 157. The gateway and the host still test a record's fields themselves, as the shared `Decide(record, call)` is not built.
-- [CI](ci-lanes.md) takes about 27 minutes, where the aim is 18. Its tests need 15 minutes of all 32 cores, so they must do less work.
+- [CI](ci-lanes.md) takes 27 to 32 minutes, where the aim is 18. Its tests need 15 minutes of all 32 cores, so they must do less work.
 - The random test of the API does not reach the reserve, or the fetch that siblings share. In `make promises`, P102 and P103 have no scene.
 - docs/ has about 41,000 words, where the aim was 16,000 ([why](manual.md)).
