@@ -370,3 +370,5 @@ A hang, or a regression from [the changes to the tracer](bugs/exec-during-a-stop
 The limit was left as it is. The next step is to keep the host's log when the package times out, and then to give up an offload whose shortage has ended.
 
 **`test_bad_replies_for_a_neighbours_copy_of_a_file_are_not_scored` never saw its command reach the store.** It has cores of its own, but five of those guests were running on them. We infer that its `timeout 2` ended first.
+
+On an otherwise idle machine, with the same code, `stock` then passed once and that test five times. That shows only that neither fails every time.
