@@ -6,7 +6,7 @@
 set -euo pipefail
 cd "$(dirname "$0")/.."
 
-(($#)) || set -- 7865d2df afa1f0ce 4cffd5c6 368b1f00 20b9ba74 82fd3f2f
+(($#)) || set -- 8c5bf625 7865d2df afa1f0ce 4cffd5c6 368b1f00 20b9ba74 82fd3f2f
 mkdir -p .cache/released
 for commit; do
 	tree=$PWD/.cache/released/$commit

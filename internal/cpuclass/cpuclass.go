@@ -46,6 +46,7 @@ var features = []struct {
 	{notCPUID, 0, 0, levelPrefix + "2:0"},
 	{notCPUID, 0, 0, levelPrefix + "3:0"},
 	{notCPUID, 0, 0, levelPrefix + "4:0"},
+	{notCPUID, 0, 0, levelPrefix + "5:0"},
 }
 
 // notCPUID is the leaf of features that the processor does not report.

@@ -132,7 +132,7 @@ func (l *Ledger) raiseToOldest(ctx context.Context) error {
 			return err
 		}
 		if err := l.refuseOlderRoles(ctx, level.Oldest, running); err != nil {
-			return fmt.Errorf("%w. This build runs only beside %s. Stop every role and start this build, or upgrade to %[2]s first and run `forkyard raise-level`", err, level.OldestRelease)
+			return fmt.Errorf("%w. This build runs only beside %s or later. Stop every role and start this build, or upgrade to %[2]s first and run `forkyard raise-level`", err, level.OldestRelease)
 		}
 		return nil
 	})

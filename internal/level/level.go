@@ -2,7 +2,7 @@
 //
 // Invariants:
 //   - A build reads whatever was stored at any level up to Top.
-//   - A build writes only the levels from Oldest to Top, so it runs only beside the release before it. It raises
+//   - A build writes only the levels from Oldest to Top, so it runs only beside the releases that made those. It raises
 //     a cluster that is below Oldest as it starts.
 //   - Nothing is stored or sent that a build of the cluster's level would misread or drop. So builds can be
 //     mixed, and an upgrade can be undone, until the operator raises the level.
@@ -19,13 +19,15 @@ const (
 	Two Level = 2
 	// Three is what 7865d2df stores: sandbox state 3, and more fields in records.
 	Three Level = 3
-	// Four is what 0.3.0 stores: sandbox state 4, and every stored field that 7865d2df lacks.
+	// Four is what 8c5bf625 stores: sandbox state 4, and more fields in records and saves.
 	Four Level = 4
+	// Five has sandbox state 5, and every stored field and key that 8c5bf625 lacks.
+	Five Level = 5
 
 	// Oldest is the lowest that this build writes.
 	Oldest = Three
 	// Top is the highest that this build knows. A new cluster starts there.
-	Top = Four
+	Top = Five
 )
 
 // OldestRelease is the release that made Oldest.

@@ -9,8 +9,8 @@ import (
 )
 
 func TestLongLeasesBeginWhenTheLevelIsRaised(t *testing.T) {
-	c := startAs(t, release, "--hosts", "1")
-	c.AddFlags("--host-lease", "40s") // which the release does not know
+	c := startAs(t, levelThreeBuild, "--hosts", "1")
+	c.AddFlags("--host-lease", "40s") // which that build does not know
 	restartAs(c, thisBuild)
 	status, err := c.Status(t.Context(), true)
 	check(t, err)

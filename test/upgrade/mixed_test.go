@@ -15,9 +15,13 @@ import (
 	"github.com/forkyard/forkyard/test/clustertest"
 )
 
+func TestOldAndNewRolesWorkTogether(t *testing.T) { testMixed(t, release) }
+
+func TestRolesOfLevelThreeWorkWithNewOnes(t *testing.T) { testMixed(t, levelThreeBuild) }
+
 // Each move takes a counter from the host of one build to that of the other, while both janitors collect.
-func TestOldAndNewRolesWorkTogether(t *testing.T) {
-	m := startMixed(t)
+func testMixed(t *testing.T, commit string) {
+	m := startMixed(t, commit)
 	t.Run("moves", func(t *testing.T) {
 		for name, yard := range map[string]*client.Client{"new gateway": m.Client, "old gateway": m.old} {
 			for _, host := range []string{"host0", "host1"} {
@@ -59,8 +63,8 @@ func TestOldAndNewRolesWorkTogether(t *testing.T) {
 
 	expectWhole(t, m.old)
 	expectWhole(t, m.Client)
-	expectLevel(t, m.Cluster, level.Oldest)
-	expectReleasedFormats(t, m.Cluster)
+	expectLevel(t, m.Cluster, levelAfter(commit))
+	expectFormatsOf(t, m.Cluster, levelAfter(commit))
 }
 
 // No cluster has both a save of the top level and a host of the last release, so this only marks a snapshot as one, and then as one for no host.

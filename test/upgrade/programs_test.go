@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/forkyard/forkyard/client"
-	"github.com/forkyard/forkyard/internal/level"
 	"github.com/forkyard/forkyard/test/clustertest"
 	"github.com/forkyard/forkyard/test/programs"
 )
@@ -38,6 +37,12 @@ func TestServersOfLevelTwoOutliveAnUpgrade(t *testing.T) { testPrograms(t, level
 
 func TestRuntimesOfLevelTwoOutliveAnUpgrade(t *testing.T) { testPrograms(t, levelTwoBuild, runtimes) }
 
+func TestServersOfLevelThreeOutliveAnUpgrade(t *testing.T) { testPrograms(t, levelThreeBuild, servers) }
+
+func TestRuntimesOfLevelThreeOutliveAnUpgrade(t *testing.T) {
+	testPrograms(t, levelThreeBuild, runtimes)
+}
+
 func TestServersOfTheReleaseOutliveAnUpgrade(t *testing.T) { testPrograms(t, release, servers) }
 
 func TestRuntimesOfTheReleaseOutliveAnUpgrade(t *testing.T) { testPrograms(t, release, runtimes) }
@@ -52,22 +57,22 @@ type journey struct {
 }
 
 // testPrograms stops programs midway under an earlier build, and takes them through an upgrade and a raise of the level. An upgrade
-// from the last release is also undone in between. Wherever a copy of one is let finish, each of its rounds must print what an undisturbed one does.
+// from a release that runs beside this build is also undone in between. Wherever a copy of one is let finish, each of its rounds must print what an undisturbed one does.
 func testPrograms(t *testing.T, commit string, list []programs.Program) {
 	c := startAs(t, commit, "--hosts", "2")
 	installed, stage := prepare(t, c, list)
 	stage("released", func(j *journey, t *testing.T) { j.begin(t, c, installed) })
 
 	restartAs(c, thisBuild)
-	expectLevel(t, c, level.Oldest)
+	expectLevel(t, c, levelAfter(commit))
 	stage("upgraded", func(j *journey, t *testing.T) {
 		j.finishFork(t, c, c.Snapshot(j.released))
 		j.travel(t, c)
 	})
 	expectWhole(t, c.Client)
-	expectReleasedFormats(t, c)
+	expectFormatsOf(t, c, levelAfter(commit))
 
-	if commit == release {
+	if commit == release || commit == levelThreeBuild {
 		restartAs(c, buildOf(t, commit))
 		stage("undone", func(j *journey, t *testing.T) {
 			r := j.resume(t, c)

@@ -114,15 +114,19 @@ func countAndMove(ctx context.Context, box *client.Sandbox, want int) (*client.S
 	return children[0], box.Destroy(ctx)
 }
 
-func TestRaisingTheLevelShutsOutTheRelease(t *testing.T) {
-	m := startMixed(t)
-	sleeper := join(t, m.Cluster, "janitor", "dormant")
+func TestRaisingTheLevelShutsOutTheRelease(t *testing.T) { testRaise(t, release) }
+
+func TestRaisingTheLevelShutsOutLevelThree(t *testing.T) { testRaise(t, levelThreeBuild) }
+
+func testRaise(t *testing.T, commit string) {
+	m := startMixed(t, commit)
+	sleeper := joinAs(t, m.Cluster, commit, "janitor", "dormant")
 	records, dialer := ledgerOf(t, m.Cluster), wire.NewDialer(keysOf(t, m.Cluster))
 	await(t, "the third janitor's start", func() bool {
 		status, err := m.Status(t.Context(), true)
 		return err == nil && status.Janitors == 3
 	})
-	if out, _ := cli(t, m.Cluster, "status"); !strings.Contains(out, "level: 3") || !strings.Contains(out, "raise-level") {
+	if out, _ := cli(t, m.Cluster, "status"); !strings.Contains(out, fmt.Sprint("level: ", levelAfter(commit))) || !strings.Contains(out, "raise-level") {
 		t.Errorf("status does not say that the level can be raised:\n%s", out)
 	}
 	out, err := cli(t, m.Cluster, "raise-level")
@@ -131,7 +135,7 @@ func TestRaisingTheLevelShutsOutTheRelease(t *testing.T) {
 			t.Fatalf("raise-level does not refuse for %s: %v\n%s", name, err, out)
 		}
 	}
-	expectLevel(t, m.Cluster, level.Oldest)
+	expectLevel(t, m.Cluster, levelAfter(commit))
 
 	// Until then every old role can act. Each is left with a lane open.
 	for _, janitor := range []*oldRole{m.janitor, sleeper} {
@@ -172,7 +176,7 @@ func TestRaisingTheLevelShutsOutTheRelease(t *testing.T) {
 	}
 	m.janitor.awaitEnd()
 	// Those that start now say why they cannot.
-	for _, r := range []*oldRole{join(t, m.Cluster, "gateway", ""), join(t, m.Cluster, "host", "host2"), m.host} {
+	for _, r := range []*oldRole{joinAs(t, m.Cluster, commit, "gateway", ""), joinAs(t, m.Cluster, commit, "host", "host2"), m.host} {
 		r.awaitWords(barred)
 	}
 
@@ -180,7 +184,7 @@ func TestRaisingTheLevelShutsOutTheRelease(t *testing.T) {
 	garbage := makeGarbage(t, m.Cluster)
 	silent, err := records.Register(t.Context(), ledger.Member{Name: "silent", Role: ledger.Host, Address: roleAddress(t)})
 	check(t, err)
-	late := join(t, m.Cluster, "janitor", "belated")
+	late := joinAs(t, m.Cluster, commit, "janitor", "belated")
 	late.awaitWords(barred)
 	fenceable := time.After(3 * ledger.ShortTerm)
 	thawSleeper()
@@ -230,7 +234,8 @@ func TestTheReleaseCannotRunANewCluster(t *testing.T) {
 	expectLevel(t, c, level.Top)
 	raise(t, c) // which has nothing to do
 	for _, role := range []string{"gateway", "host", "janitor"} {
-		join(t, c, role, "old").awaitWords(barred)
+		joinAs(t, c, release, role, "old").awaitWords(barred)
+		joinAs(t, c, levelThreeBuild, role, "older").awaitWords(barred)
 	}
 	expectCount(t, startCounter(t, c.Client, ""), 1)
 }

@@ -76,11 +76,7 @@ func roleAddress(t testing.TB) string {
 	return listener.Addr().String()
 }
 
-// join starts a role of the release, and does not wait for it.
-func join(t *testing.T, c *clustertest.Cluster, role, name string) *oldRole {
-	return joinAs(t, c, release, role, name)
-}
-
+// joinAs starts a role of a commit's build, and does not wait for it.
 func joinAs(t *testing.T, c *clustertest.Cluster, commit, role, name string) *oldRole {
 	dir := t.TempDir()
 	r := &oldRole{t: t, log: filepath.Join(dir, "log"), address: roleAddress(t), ended: make(chan struct{})}
@@ -150,7 +146,7 @@ func (r *oldRole) awaitEnd() {
 	})
 }
 
-// A mixed cluster was made by the release. It has this build's gateway, janitor and host0, and the release's gateway, janitor and host1.
+// A mixed cluster was made by a release. It has this build's gateway, janitor and host0, and that release's gateway, janitor and host1.
 // The old janitor's name sorts first, so the periodic tasks are its own.
 type mixed struct {
 	*clustertest.Cluster
@@ -159,10 +155,10 @@ type mixed struct {
 	old *client.Client
 }
 
-func startMixed(t *testing.T) *mixed {
-	c := startAs(t, release, "--hosts", "1")
+func startMixed(t *testing.T, commit string) *mixed {
+	c := startAs(t, commit, "--hosts", "1")
 	restartAs(c, thisBuild)
-	m := &mixed{Cluster: c, gateway: join(t, c, "gateway", ""), janitor: join(t, c, "janitor", "elder"), host: join(t, c, "host", "host1")}
+	m := &mixed{Cluster: c, gateway: joinAs(t, c, commit, "gateway", ""), janitor: joinAs(t, c, commit, "janitor", "elder"), host: joinAs(t, c, commit, "host", "host1")}
 	var err error
 	m.old, err = client.New("http://"+m.gateway.address, c.Key, client.WithPatience(patience), client.AcceptInterrupted())
 	check(t, err)

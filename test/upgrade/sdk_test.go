@@ -11,32 +11,51 @@ import (
 	"github.com/forkyard/forkyard/test/clustertest"
 )
 
-func TestTheReleasedSDKWorksBeforeTheLevelIsRaised(t *testing.T) {
-	c := startAs(t, release, "--hosts", "2")
-	c.Stop()
-	runReleasedTests(t, c.Dir, "tests/test_sdk.py", "tests/test_examples.py")
+func TestTheReleasedSDKWorksBeforeTheLevelIsRaised(t *testing.T) { testSDKBeforeRaise(t, release) }
+
+func TestTheSDKOfLevelThreeWorksBeforeTheLevelIsRaised(t *testing.T) {
+	testSDKBeforeRaise(t, levelThreeBuild)
 }
 
+func testSDKBeforeRaise(t *testing.T, commit string) {
+	c := startAs(t, commit, "--hosts", "2")
+	c.Stop()
+	runReleasedTests(t, commit, c.Dir, "tests/test_sdk.py", "tests/test_examples.py")
+}
+
+var sdkTests = []string{"tests/test_sdk.py", "tests/test_commands.py", "tests/test_trainer.py", "tests/test_run.py", "tests/test_grafts.py", "tests/test_download.py"}
+
 func TestTheReleasedSDKPassesItsTests(t *testing.T) {
-	runReleasedTests(t, t.TempDir(), "tests/test_sdk.py", "tests/test_commands.py", "tests/test_trainer.py", "tests/test_run.py", "tests/test_grafts.py", "tests/test_download.py")
+	runReleasedTests(t, release, t.TempDir(), sdkTests...)
+}
+
+func TestTheSDKOfLevelThreePassesItsTests(t *testing.T) {
+	runReleasedTests(t, levelThreeBuild, t.TempDir(), sdkTests...)
 }
 
 func TestTheReleasedExamplesWork(t *testing.T) {
-	runReleasedTests(t, t.TempDir(), "tests/test_examples.py")
+	runReleasedTests(t, release, t.TempDir(), "tests/test_examples.py")
 }
 
-// runReleasedTests runs Python tests of the release, with its SDK. They start a cluster in dir from its bin/forkyard, which here is this build.
-func runReleasedTests(t *testing.T, dir string, files ...string) {
-	tree := treeOf(t, release)
+func TestTheExamplesOfLevelThreeWork(t *testing.T) {
+	runReleasedTests(t, levelThreeBuild, t.TempDir(), "tests/test_examples.py")
+}
+
+// runReleasedTests runs Python tests of a release, with its SDK. They start a cluster in dir from its bin/forkyard, which here is this build.
+func runReleasedTests(t *testing.T, commit, dir string, files ...string) {
+	tree := treeOf(t, commit)
 	binary, err := clustertest.Binary()
 	check(t, err)
 	root := t.TempDir()
 	sdk := filepath.Join(root, "sdk/python")
 	check(t, os.CopyFS(sdk, os.DirFS(filepath.Join(tree, "sdk/python"))))
-	// The changelog has operators take --e2b-allow off their command lines.
-	replaceIn(t, filepath.Join(sdk, "tests/conftest.py"), map[string]string{
-		`, "--e2b-allow", "harbor,inspect"`: "", `"--e2b-allow=harbor,inspect"`: "", "Path(name)": fmt.Sprintf("Path(%q)", dir),
-	})
+	changes := map[string]string{"Path(name)": fmt.Sprintf("Path(%q)", dir)}
+	if commit == levelThreeBuild { // the changelog has operators take --e2b-allow off their command lines
+		changes[`, "--e2b-allow", "harbor,inspect"`], changes[`"--e2b-allow=harbor,inspect"`] = "", ""
+	} else { // dir is used as it is
+		changes[", prepared(name)"] = ""
+	}
+	replaceIn(t, filepath.Join(sdk, "tests/conftest.py"), changes)
 	check(t, os.Mkdir(filepath.Join(root, "bin"), 0o755))
 	check(t, os.Symlink(binary, filepath.Join(root, "bin/forkyard")))
 	check(t, os.Symlink(filepath.Join(clustertest.Checkout(), "scripts"), filepath.Join(root, "scripts")))
@@ -74,6 +93,7 @@ func replaceIn(t *testing.T, path string, replacements map[string]string) {
 func TestTheReleasedCommandWorks(t *testing.T) {
 	c := clustertest.Start(t, "--hosts", "1", "--host-memory", "2GiB")
 	runCommands(t, buildOf(t, release), c.Env, "")
+	runCommands(t, buildOf(t, levelThreeBuild), c.Env, "")
 }
 
 // runCommands takes a directory through a sandbox's life with a build's command. where has flags that place it.

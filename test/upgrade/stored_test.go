@@ -40,26 +40,26 @@ type inventory struct {
 	found map[string]bool
 }
 
-// storedBeyond lists the fields and enum values in a cluster's records and saves that a level lacks, and the keys in etcd that the last release lacks.
+// storedBeyond lists the fields, enum values and keys in a cluster's records and saves that a level lacks. Keys are known from level.Oldest on.
 func storedBeyond(t testing.TB, c *clustertest.Cluster, l level.Level) []string {
 	t.Helper()
 	in := &inventory{t: t, known: pinnedFields(t, l), found: map[string]bool{}}
-	in.addRecords(c)
+	in.addRecords(c, max(l, level.Oldest))
 	in.addSaves(c)
 	return slices.Sorted(maps.Keys(in.found))
 }
 
-// expectReleasedFormats fails if the last release would refuse or drop anything that is stored.
-func expectReleasedFormats(t testing.TB, c *clustertest.Cluster) {
+// expectFormatsOf fails if the release that made a level would refuse or drop anything that is stored.
+func expectFormatsOf(t testing.TB, c *clustertest.Cluster, l level.Level) {
 	t.Helper()
-	for _, what := range storedBeyond(t, c, level.Oldest) {
-		t.Errorf("%s is stored at level %d, which lacks it: write it only from level %d on", what, level.Oldest, level.Top)
+	for _, what := range storedBeyond(t, c, l) {
+		t.Errorf("%s is stored at level %d, which lacks it: write it only from the level that adds it", what, l)
 	}
 }
 
-func (in *inventory) addRecords(c *clustertest.Cluster) {
+func (in *inventory) addRecords(c *clustertest.Cluster, l level.Level) {
 	// Each line has a key, or a prefix that ends in a slash, and the message that it holds, if any.
-	text, err := os.ReadFile(fmt.Sprintf("testdata/keys-%d.txt", level.Oldest))
+	text, err := os.ReadFile(fmt.Sprintf("testdata/keys-%d.txt", l))
 	check(in.t, err)
 	messages := map[string]string{}
 	for line := range strings.Lines(string(text)) {

@@ -14,7 +14,7 @@ import (
 	"github.com/forkyard/forkyard/test/clustertest"
 )
 
-// useEverything makes the calls that can store a field which the last release lacks. Add one for each new field.
+// useEverything makes the calls that can store a field which an earlier release lacks. Add one for each new field.
 // It leaves box paused, with a command that has yet to end.
 func useEverything(t *testing.T, c *clustertest.Cluster, box *client.Sandbox) {
 	ctx := t.Context()
@@ -62,8 +62,12 @@ func useContainers(t *testing.T, c *clustertest.Cluster) {
 	check(t, box.Pause(t.Context()))
 }
 
-func TestAnUpgradeCanBeUndoneUntilTheLevelIsRaised(t *testing.T) {
-	c := startAs(t, release, "--hosts", "1")
+func TestAnUpgradeCanBeUndoneUntilTheLevelIsRaised(t *testing.T) { testUndo(t, release) }
+
+func TestAnUpgradeFromLevelThreeCanBeUndone(t *testing.T) { testUndo(t, levelThreeBuild) }
+
+func testUndo(t *testing.T, commit string) {
+	c := startAs(t, commit, "--hosts", "1")
 	box := startCounter(t, c.Client, "")
 	count := 0
 	resume := func() {
@@ -74,10 +78,10 @@ func TestAnUpgradeCanBeUndoneUntilTheLevelIsRaised(t *testing.T) {
 	}
 
 	restartAs(c, thisBuild)
-	expectLevel(t, c, level.Oldest)
+	expectLevel(t, c, levelAfter(commit))
 	resume()
 	useEverything(t, c, box)
-	expectReleasedFormats(t, c)
+	expectFormatsOf(t, c, levelAfter(commit))
 	// The same search must find what level 3 added, in a record and in a save, or it has proved nothing.
 	found := storedBeyond(t, c, level.Two)
 	for _, field := range []string{"forkyard.ledger.v1.Sandbox.undone_until", "forkyard.sandbox.CommandState.turns"} {
@@ -86,7 +90,7 @@ func TestAnUpgradeCanBeUndoneUntilTheLevelIsRaised(t *testing.T) {
 		}
 	}
 
-	restartAs(c, buildOf(t, release))
+	restartAs(c, buildOf(t, commit))
 	resume()
 	expectWhole(t, c.Client)
 
@@ -95,7 +99,7 @@ func TestAnUpgradeCanBeUndoneUntilTheLevelIsRaised(t *testing.T) {
 	awaitTopLevel(t, c)
 	resume()
 	useEverything(t, c, box)
-	t.Logf("level %d has added %v", level.Top, storedBeyond(t, c, level.Oldest))
+	t.Logf("level %d has added %v", level.Top, storedBeyond(t, c, levelAfter(commit)))
 	resume()
 	expectWhole(t, c.Client)
 }

@@ -1,4 +1,4 @@
-// Package upgrade runs the last release beside this build, and earlier ones before it, on one cluster. scripts/released.sh
+// Package upgrade runs the last two releases beside this build, and earlier ones before it, on one cluster. scripts/released.sh
 // builds them from the history.
 package upgrade
 
@@ -18,8 +18,16 @@ import (
 	"github.com/forkyard/forkyard/test/clustertest"
 )
 
-// These commits made levels 1, 2 and 3. Only the last release, 0.2.0, runs beside this build.
-const levelOneBuild, levelTwoBuild, release = "4cffd5c6", "afa1f0ce", "7865d2df"
+// These commits made levels 1 to 4. Only the last two, 0.2.0 and 0.3.0, run beside this build.
+const levelOneBuild, levelTwoBuild, levelThreeBuild, release = "4cffd5c6", "afa1f0ce", "7865d2df", "8c5bf625"
+
+// levelAfter returns the level of a cluster that a commit has made, once this build has started in it.
+func levelAfter(commit string) level.Level {
+	if commit == release {
+		return level.Four
+	}
+	return level.Oldest
+}
 
 // patience is for a machine that is far too busy.
 const patience = 5 * time.Minute
