@@ -8,3 +8,6 @@ const LabelRun = "run"
 
 // LabelGraft marks the snapshots that forks with grafts start from. They expire after some minutes.
 const LabelGraft = "forkyard.graft"
+
+// LabelStarting marks a sandbox that a client is making of a compose file, under a key, until Compose.Up has first succeeded.
+const LabelStarting = "forkyard.starting"

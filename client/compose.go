@@ -7,6 +7,7 @@ import (
 	"errors"
 	"io"
 	"io/fs"
+	"maps"
 	"os"
 	"path/filepath"
 	"regexp"
@@ -21,24 +22,53 @@ import (
 
 // CreateCompose starts one sandbox with a container for each service of a compose file, and returns once their health checks have passed.
 // Later files are laid over the first, and all see this process's variables. After a failure no sandbox is left, unless it is undecided and
-// the options have a Key. Sandbox.In chooses a container.
+// the options have a Key. A repeat with that Key finishes the start, or returns a sandbox that has started as it is. Sandbox.In chooses a container.
 func (c *Client) CreateCompose(ctx context.Context, files []string, options ...Options) (*Sandbox, error) {
 	project, err := c.ReadCompose(ctx, files)
 	if err != nil {
 		return nil, err
 	}
 	o := only(options)
+	if o.Key != "" {
+		labels := map[string]string{api.LabelStarting: "true"}
+		maps.Copy(labels, o.Labels)
+		o.Labels = labels
+	}
 	box, err := c.createContainers(ctx, project, o)
 	if err != nil {
 		return nil, err
 	}
-	if err := box.Up(ctx); err != nil {
-		if o.Key == "" || api.KindOf(err) != api.Unavailable {
-			box.discard(ctx)
-		}
+	if o.Key != "" {
+		err = box.upOnce(ctx)
+	} else if err = box.Up(ctx); err != nil {
+		box.discard(ctx)
+	}
+	if err != nil {
 		return nil, err
 	}
 	return box, nil
+}
+
+// upOnce is Up for a sandbox that an earlier call may have started, and that may hold work since.
+func (s *Sandbox) upOnce(ctx context.Context) error {
+	if starting, err := s.isStarting(ctx); err != nil || !starting {
+		return err
+	}
+	err := s.Up(ctx)
+	if err == nil {
+		_, err = Call(ctx, s.client, s.client.Yard.Update, &api.UpdateRequest{Target: s.Target(), RemoveLabels: []string{api.LabelStarting}})
+	}
+	if err != nil && api.KindOf(err) != api.Unavailable {
+		if starting, _ := s.isStarting(ctx); starting { // or another caller has finished the start meanwhile, and may be using it
+			s.discard(ctx)
+		}
+	}
+	return err
+}
+
+func (s *Sandbox) isStarting(ctx context.Context) (bool, error) {
+	info, err := s.Get(ctx)
+	return info.GetLabels()[api.LabelStarting] != "", err
 }
 
 var word = regexp.MustCompile(`\w+`)

@@ -22,6 +22,8 @@ if TYPE_CHECKING:
 
 #: A compose file, or several of which each is laid over those before it.
 ComposeFiles = str | os.PathLike[str] | Sequence[str | os.PathLike[str]]
+#: A sandbox that is made with a key has this label until `up` has first succeeded.
+STARTING = "forkyard.starting"
 
 
 async def read(
@@ -125,3 +127,23 @@ async def up(box: AsyncSandbox, *, only_checked: bool = False, save: bool = Fals
             return
         except Unavailable as error:
             await attempts.failed(error)
+
+
+async def up_once(box: AsyncSandbox) -> None:
+    """Is for a sandbox that an earlier call may have started, and that may hold work since."""
+    if STARTING not in (await box.info()).labels:
+        return
+    try:
+        await up(box, save=True)
+        await box.update(labels={STARTING: None})
+    except Unavailable:  # whoever has the key may ask again
+        raise
+    except ForkyardError:
+        await clean_up(box._transport, _destroy_if_starting(box))
+        raise
+
+
+async def _destroy_if_starting(box: AsyncSandbox) -> None:
+    """Another caller may have finished the start meanwhile, and be using it."""
+    if STARTING in (await box.info()).labels:
+        await box.destroy()

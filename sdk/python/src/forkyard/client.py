@@ -210,16 +210,14 @@ class AsyncClient(Uncopied):
         key: str | None,
     ) -> AsyncSandbox:
         services, box = await _compose.read(self._transport, compose, os.environ), None
-        scoped = None if key is None else derived_key(key_or_new(key), services)
+        scoped, mark = (None, None) if key is None else (derived_key(key_or_new(key), services), _compose.STARTING)
         try:
             async with _compose.resolved(self, services) as resolved:
-                (box,) = await self._fork(
-                    {"count": 1}, _compose.laid_over(resolved, spec), labels, ttl, host, queue, scoped
-                )
-            await _compose.up(box, save=True)
-        except BaseException as error:
-            may_ask_again = key is not None and isinstance(error, Unavailable | asyncio.CancelledError)
-            if box and not may_ask_again:
+                spec = _compose.laid_over(resolved, spec)
+                (box,) = await self._fork({"count": 1}, spec, labels, ttl, host, queue, scoped, mark)
+            await (_compose.up(box, save=True) if key is None else _compose.up_once(box))
+        except BaseException:
+            if box and key is None:
                 await clean_up(self._transport, box.destroy())
             raise
         return box
@@ -421,7 +419,9 @@ class AsyncClient(Uncopied):
         host: str | None,
         queue: float | None,
         key: str | None = None,
+        mark: str | None = None,
     ) -> AsyncGroup:
+        """`mark` names a label of the client's own, which has no part in what the key stands for."""
         if not 0 < source["count"] < 1 << 32:
             raise Invalid(f"cannot fork {source['count']} ways")
         labels = {**self._run_labels, **(labels or {})}
@@ -432,7 +432,7 @@ class AsyncClient(Uncopied):
             key=new_key() if key is None else derived_key(key_or_new(key), scope),
             ownKey=key is not None or None,
             spec=spec,
-            labels=labels,
+            labels=labels | {mark: "true"} if mark else labels,
             ttl=duration(ttl),
             host=host,
             queue=duration(queue),
