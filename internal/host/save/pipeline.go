@@ -4,6 +4,7 @@
 // Invariants:
 //   - An upload is open in the ledger before its first byte is written, and until Close or a commit closes it (rule 2).
 //   - Move and Flush may change a Saved.Root that is not stored yet. One that is stored stays as it is.
+//   - All uploads together hold a bounded amount of memory (room.go).
 //   - Nothing reads an added root's scratch once Add, Move and Flush have returned.
 //
 // Its locks are leaves.
@@ -52,11 +53,12 @@ type Pipeline struct {
 	spare      chan pack.UploadID
 	renames    blob.Renames
 	unfinished unfinishedUploads
+	pools      pools
 }
 
 // New returns a pipeline.
 func New(config Config) *Pipeline {
-	return &Pipeline{config: config, spare: make(chan pack.UploadID)}
+	return &Pipeline{config: config, spare: make(chan pack.UploadID), pools: newPools()}
 }
 
 // OpenSpares keeps some uploads open until ctx ends.

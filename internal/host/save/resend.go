@@ -39,6 +39,15 @@ func (u *Upload) settle(s *Saved) bool {
 // Flush returns once all that was added is in the store. If roots are named, it waits for only those, and may change them.
 // For a movable upload, name all that are still to be committed.
 func (u *Upload) Flush(ctx context.Context, saves ...*Saved) error {
+	err := u.flush(ctx, saves)
+	if err == nil && u.room != nil { // a trial or a commit may still take long
+		u.uploader.Abort() // which ends the late puts
+		u.room.release()
+	}
+	return err
+}
+
+func (u *Upload) flush(ctx context.Context, saves []*Saved) error {
 	if len(saves) == 0 {
 		err := u.uploader.Flush(ctx)
 		if err == nil && slices.ContainsFunc(u.uploader.Packs(), u.uploader.IsLate) {

@@ -36,7 +36,7 @@ func (p *Pipeline) Resume(ctx context.Context, sandboxes ...string) (*Upload, er
 		return slices.ContainsFunc(sandboxes, func(id string) bool { return slices.Contains(u.sandboxes, id) })
 	})
 	if up == nil {
-		return p.Begin(ctx, Options{Bulk: len(sandboxes) > 1, Movable: true})
+		return p.begin(ctx, Options{Bulk: len(sandboxes) > 1, Movable: true})
 	}
 	// What has failed the last try may have taken its packs too.
 	err := p.config.Check(ctx)

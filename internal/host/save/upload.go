@@ -2,6 +2,7 @@ package save
 
 import (
 	"context"
+	"errors"
 	"sync/atomic"
 
 	"github.com/forkyard/forkyard/internal/store/pack"
@@ -15,6 +16,8 @@ type Upload struct {
 	rewriter      *snapshot.Rewriter
 	id            pack.UploadID
 	closed, ended bool
+	// room is nil for an upload of Resume.
+	room *room
 	// resent is at least what has been added again in place of late packs.
 	resent atomic.Int64
 }
@@ -30,8 +33,21 @@ type Saved struct {
 	earlier []snapshot.Root
 }
 
-// Begin returns a new upload.
-func (p *Pipeline) Begin(ctx context.Context, options Options) (u *Upload, err error) {
+// Begin returns a new upload, which is for one goroutine, and is flushed once. Its first Add may wait for other uploads.
+func (p *Pipeline) Begin(ctx context.Context, options Options) (*Upload, error) {
+	u, err := p.begin(ctx, options)
+	if err != nil {
+		return nil, err
+	}
+	u.room = &room{pools: p.pools, least: leastReserved}
+	if options.Shared {
+		u.room.least = mostReserved
+	}
+	u.rewriter.Admit = u.room.admit
+	return u, nil
+}
+
+func (p *Pipeline) begin(ctx context.Context, options Options) (u *Upload, err error) {
 	if err := p.config.Check(ctx); err != nil {
 		return nil, err
 	}
@@ -66,6 +82,11 @@ func (p *Pipeline) Begin(ctx context.Context, options Options) (u *Upload, err e
 // Add moves a root out of scratch. It stores nothing that known has already, so a commit must find those unchanged.
 func (u *Upload) Add(ctx context.Context, root snapshot.Root, known ...snapshot.Root) (Saved, error) {
 	moved, err := u.rewriter.Rewrite(ctx, root, known...)
+	if errors.Is(err, snapshot.ErrNotAdmitted) {
+		if err = u.room.await(ctx); err == nil {
+			moved, err = u.rewriter.Rewrite(ctx, root, known...)
+		}
+	}
 	return Saved{Root: moved, captured: root, known: known}, err
 }
 
@@ -102,6 +123,7 @@ func (u *Upload) Close() {
 	}
 	u.ended = true
 	u.uploader.Abort()
+	u.room.release()
 	u.pipeline.config.Written(uint64(u.uploader.Bytes()))
 	if !u.closed {
 		u.pipeline.config.Ledger.CloseUpload(u.id)

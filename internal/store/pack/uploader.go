@@ -25,6 +25,8 @@ const (
 	LargeSize, growAfter, quickPut = 16 << 20, 32 << 20, 500 * time.Millisecond
 	// These bound an uploader's packs in flight, and so its memory.
 	maxPuts, maxLargePuts = 8, 4
+	// MostHeld is the memory of one that does not grow: those packs, the open one and the late ones.
+	MostHeld = (maxPuts + 1 + maxLargePuts) * Size
 	// shortestRestore is less than it takes to put a store back from a backup.
 	shortestRestore = 2 * time.Second
 )

@@ -2,6 +2,7 @@ package snapshot
 
 import (
 	"context"
+	"errors"
 	"log/slog"
 	"runtime"
 	"slices"
@@ -17,14 +18,17 @@ import (
 const (
 	// maxLead bounds what a cold reader fetches with a node, in the hope of needing the nodes below it.
 	maxLead = 256 << 10
-	// batchBytes is how much data one Rewrite holds in memory.
-	batchBytes = 4 << 20
-	// A hurried Rewrite of up to batchBytes makes this many packs of data at most, none much under leastHurried.
+	// BatchBytes is how much data one Rewrite holds in memory.
+	BatchBytes = 4 << 20
+	// A hurried Rewrite of up to BatchBytes makes this many packs of data at most, none much under leastHurried.
 	hurriedPacks = 4
 	leastHurried = 512 << 10
 	// spareLevels is how much deeper than in the new root a chunk is looked for in known roots.
 	spareLevels = 2
 )
+
+// ErrNotAdmitted means that a Rewrite has written nothing, and may be repeated.
+var ErrNotAdmitted = errors.New("there is no room for the upload yet")
 
 // recordSink is what a *pack.Uploader offers beyond Sink.
 type recordSink interface {
@@ -56,6 +60,8 @@ type Rewriter struct {
 	MostUploads int
 	// Avoid, if set, names packs of the sink that no later result should reach. What was copied there is copied again.
 	Avoid func(pack.ID) bool
+	// Admit, if set, is told about how much a Rewrite will write, before it holds any of that. If it says no, that fails with ErrNotAdmitted.
+	Admit func(bytes int64) bool
 
 	reader Reader
 	sink   pack.Sink
@@ -85,7 +91,7 @@ func (w *Rewriter) Rewrite(ctx context.Context, root Root, known ...Root) (Root,
 	}
 	if merged := uploadsToMerge(w.MostUploads, root, known); len(merged) > 0 {
 		result, err := w.rewrite(ctx, root, known, func(id pack.ID) bool { return w.move(id) || merged[id.Upload] })
-		if err == nil || ctx.Err() != nil {
+		if err == nil || ctx.Err() != nil || errors.Is(err, ErrNotAdmitted) {
 			return result, err
 		}
 		// An old pack that cannot be read must not keep new state from being saved.
@@ -115,6 +121,9 @@ func (w *Rewriter) rewrite(ctx context.Context, root Root, known []Root, move fu
 		return Root{}, err
 	}
 	j.listLeaves(new(root.link()))
+	if w.Admit != nil && !w.Admit(totalBytes(j.leaves)+j.nodeBytes()) {
+		return Root{}, ErrNotAdmitted
+	}
 	if err := j.copyLeaves(ctx); err != nil {
 		return Root{}, err
 	}
@@ -356,11 +365,20 @@ func (j *rewrite) listLeaves(l *link) {
 	}
 }
 
+// nodeBytes is about the size of the nodes that may have to move.
+func (j *rewrite) nodeBytes() (bytes int64) {
+	const linkBytes = 64
+	for _, n := range j.nodes {
+		bytes += int64(len(n.content) + linkBytes*len(n.links))
+	}
+	return bytes
+}
+
 func (j *rewrite) copyLeaves(ctx context.Context) error {
-	limit := int64(batchBytes)
+	limit := int64(BatchBytes)
 	sink, cuts := j.sink.(recordSink)
 	total := totalBytes(j.leaves)
-	if cuts = cuts && j.Hurry && 2*leastHurried <= total && total <= batchBytes; cuts {
+	if cuts = cuts && j.Hurry && 2*leastHurried <= total && total <= BatchBytes; cuts {
 		limit = total/min(total/leastHurried, hurriedPacks) + 1
 	}
 	for len(j.leaves) > 0 {
