@@ -39,6 +39,7 @@ func gatewayCommand() *cobra.Command {
 	var forE2B e2b.Options
 	var rules callerFlags
 	cmd := f.command("gateway", "Run a gateway: the public API", func(ctx context.Context, keys *wire.Keys) (err error) {
+		limitHeap()
 		config := gateway.Config{Dialer: wire.NewDialer(keys), E2B: forE2B}
 		if err := rules.apply(&config); err != nil {
 			return err
@@ -117,6 +118,7 @@ func janitorCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
+		limitHeap()
 		dialer := wire.NewDialer(keys)
 		config := janitor.Config{
 			Self: ledger.Member{Name: f.name, Role: ledger.Janitor}, Hosts: dialer.Host, Janitors: dialer.Janitor, Capacity: uint64(capacity),

@@ -3,7 +3,6 @@ package gateway
 import (
 	"cmp"
 	"context"
-	"errors"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -139,10 +138,16 @@ func (g *Gateway) runBatch(ctx context.Context, req *api.BatchRequest, list list
 	defer stream.close()
 
 	b := &batch{Gateway: g, req: req, kind: kind, selection: g.ledger.Select(kind, req.Key, req.Labels), act: act, send: stream.send, cancel: cancel}
+	pool := kind
+	if ctx.Value(detachedKey{}) != nil {
+		pool = "hold"
+	}
+	b.share = g.pools.open(pool)
+	defer b.share.close()
 	defer b.stopLives(ctx)()
 	if ids := slices.Compact(slices.Sorted(slices.Values(req.Ids))); len(ids) > 0 {
 		b.total.Store(int64(len(ids)))
-		b.follow(ctx, ids, nil)
+		b.byID(ctx, ids)
 	} else if err := b.allLabelled(ctx, list); err != nil {
 		return err
 	}
@@ -163,6 +168,7 @@ type batch struct {
 	cancel    context.CancelCauseFunc
 	total     atomic.Int64
 	waiting   waiting
+	share     *share
 }
 
 // allLabelled acts on the labels' sandboxes. Its last listing follows the close of the selection, so no other try can find more.
@@ -201,39 +207,77 @@ func (b *batch) withLatecomers(ctx context.Context, list lister, seen map[string
 	return api.Errorf(api.Unavailable, "sandboxes with these labels keep being made")
 }
 
-// labelled acts on the labels' sandboxes that it has not seen in waves, while it lists the rest.
+// byID acts on sandboxes in waves, as there is room for their records.
+func (b *batch) byID(ctx context.Context, ids []string) {
+	var waves sync.WaitGroup
+	defer waves.Wait()
+	for len(ids) > 0 {
+		held, err := b.share.take(ctx, min(len(ids), largestWave), func() {})
+		if err != nil {
+			return // ctx has ended
+		}
+		wave := slices.Clip(ids[:held.records])
+		waves.Go(func() { b.follow(ctx, leases{held}, wave, nil) })
+		if ids = ids[len(wave):]; len(ids) > 0 && b.share.charge(ctx, len(wave), func() {}) != nil {
+			return
+		}
+	}
+}
+
+// labelled acts on the labels' sandboxes that it has not seen in waves, while it lists the rest as there is room for their records.
 // The first is small, to start at once. They then double, since hosts work best on many at a time.
 func (b *batch) labelled(ctx context.Context, list lister, seen map[string]bool, foundOne func()) error {
 	var waves sync.WaitGroup
 	defer waves.Wait()
 	var wave []*ledger.Sandbox
-	for page, size := "", firstWave; ; {
-		listed := phase.Enter(ctx, phase.Etcd)
-		found, next, err := list(ctx, b.req.Labels, page, size-len(wave))
+	var held leases
+	defer func() { held.release(maxBatch) }()
+	size := firstWave
+	flush := func() {
+		if records, leases := wave, held; len(records) > 0 {
+			waves.Go(func() {
+				own := records
+				records = nil // or none would be freed before the last has been reported
+				b.follow(ctx, leases, nil, own)
+			})
+			wave, held, size = nil, nil, min(2*size, largestWave)
+		}
+	}
+	for page := ""; ; {
+		room, err := b.share.take(ctx, min(size-len(wave), ledger.MaxPage), flush)
+		if err != nil {
+			return err
+		}
+		held = append(held, room)
+		listed, limit := phase.Enter(ctx, phase.Etcd), room.records
+		found, next, err := list(ctx, b.req.Labels, page, limit)
 		if err == nil {
 			found, err = b.selection.Keep(ctx, slices.DeleteFunc(slices.Clone(found), func(s *ledger.Sandbox) bool { return seen[s.ID] }))
 		}
 		if listed(); err != nil {
 			return err
 		}
+		room.release(max(limit-len(found), 0))
 		for _, s := range found {
 			seen[s.ID] = true
 			foundOne()
 		}
 		b.total.Add(int64(len(found)))
 		if wave, page = append(wave, found...), next; len(wave) >= size || next == "" {
-			records := wave
-			waves.Go(func() { b.follow(ctx, nil, records) })
-			wave, size = nil, min(2*size, largestWave)
+			flush()
 		}
 		if next == "" {
 			return nil
+		}
+		if err := b.share.charge(ctx, len(found), flush); err != nil {
+			return err
 		}
 	}
 }
 
 // follow acts on sandboxes, given by id or by record, until each has been reported.
-func (b *batch) follow(ctx context.Context, ids []string, records []*ledger.Sandbox) {
+func (b *batch) follow(ctx context.Context, held leases, ids []string, records []*ledger.Sandbox) {
+	defer held.release(maxBatch)
 	var mu sync.Mutex
 	var moved []string
 	for n := 1; len(ids)+len(records) > 0 && ctx.Err() == nil; n++ {
@@ -255,6 +299,7 @@ func (b *batch) follow(ctx context.Context, ids []string, records []*ledger.Sand
 				}
 				return n < maxRounds
 			})
+			held.release(len(outcomes))
 			b.waiting.noteOutcomes(outcomes)
 			for part := range slices.Chunk(outcomes, maxOutcomes) {
 				if err := b.send(&api.Progress{Total: uint64(b.total.Load()), Outcomes: part}); err != nil {
@@ -273,6 +318,7 @@ func (b *batch) follow(ctx context.Context, ids []string, records []*ledger.Sand
 			}
 		}
 		b.noteFound(records)
+		b.letGo(held, records)
 		b.act(ctx, b.req, b.unlessFailed(records, report), report)
 		ids, records, moved = moved, nil, nil
 	}
@@ -404,45 +450,23 @@ func (g *Gateway) losses(ctx context.Context, lost []*ledger.Sandbox) (outcomes 
 	return outcomes
 }
 
-// pauseRound also writes to the sandboxes that are paused already: its key, its hold, and that a client has now asked.
+// pauseRound also writes to the sandboxes that are paused already.
 func (g *Gateway) pauseRound(ctx context.Context, req *api.BatchRequest, records []*ledger.Sandbox, report report) {
-	var commits []ledger.Commit
-	var others []*ledger.Sandbox
+	var paused, others []*ledger.Sandbox
 	for _, record := range records {
-		// If this key has paused it before, whatever has happened since stands.
-		if !record.Paused() || record.PausedBy(req.Key) {
+		if needsRepause(record, req) {
+			paused = append(paused, record)
+		} else {
 			others = append(others, record)
-			continue
 		}
-		if record.Displaced {
-			record.AskedAt = time.Now()
-		}
-		record.OnHold, record.Displaced = record.OnHold || req.Hold, false
-		record.NoteIdleCall(req.Key)
-		commits = append(commits, ledger.Commit{Put: []ledger.Record{record}})
 	}
 	var writing sync.WaitGroup
 	defer writing.Wait()
-	if len(commits) > 0 {
-		writing.Go(func() { report(commitPauses(ctx, g.ledger, commits)...) })
-	}
+	writing.Go(func() { g.repauses.write(ctx, req, paused, report) })
 	pause := func(host apiconnect.HostClient, ctx context.Context, batch *api.HostBatch) (*api.HostOutcomes, error) {
 		batch.Hold, batch.Deadline, batch.Labels = req.Hold, timeToPause(ctx, req), req.Labels
 		batch.Detached = ctx.Value(detachedKey{}) != nil
 		return host.Pause(ctx, batch)
 	}
 	g.onHosts(pause)(ctx, req, others, report)
-}
-
-func commitPauses(ctx context.Context, records *ledger.Ledger, commits []ledger.Commit) (outcomes []*api.Outcome) {
-	for i, err := range records.CommitEach(ctx, commits) {
-		record := commits[i].Put[0].(*ledger.Sandbox)
-		if errors.Is(err, ledger.ErrConflict) {
-			err = api.Errorf(api.Moved, "it keeps changing")
-		} else if errors.Is(err, ledger.ErrFull) { // there was only its key to write
-			err = nil
-		}
-		outcomes = append(outcomes, &api.Outcome{Id: record.ID, Generation: record.Generation, Revision: record.Rev, Failure: ledger.FailureOf(err)})
-	}
-	return outcomes
 }

@@ -51,6 +51,7 @@ func (g *Gateway) survey(ctx context.Context, p *peer) {
 	for _, id := range res.Ids {
 		if known, _ := g.routes.GetIfPresent(id); known != p {
 			g.routes.Set(id, p)
+			g.watcher.Wake(id)
 		}
 	}
 }

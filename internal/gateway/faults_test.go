@@ -140,12 +140,12 @@ func TestARepeatedCommandUndoesNoPause(t *testing.T) {
 	y := newYard(t)
 	box := must(y.save(&ledger.Snapshot{ID: "s"}).Fork(t.Context(), 1))[0]
 	must(y.Pause(t.Context(), client.Batch{Sandboxes: []*client.Sandbox{box}}))
-	// It is given up when the gateway has looked at the sandbox three times.
+	// It is given up when the gateway has looked at the sandbox, or at the stamp of its shard, six times.
 	ctx, cancel := context.WithCancel(t.Context())
 	defer cancel()
-	looks := make(chan struct{}, 2)
+	looks := make(chan struct{}, 5)
 	y.etcd.cutAfter.Store(new(func(txn kv.Txn) bool {
-		if slices.ContainsFunc(txn.Then, func(op kv.Op) bool { return strings.HasSuffix(op.Key, box.ID) }) {
+		if slices.ContainsFunc(txn.Then, func(op kv.Op) bool { return strings.HasSuffix(op.Key, box.ID) || op.Key == "fy/c/"+box.ID[:3] }) {
 			select {
 			case looks <- struct{}{}:
 			default:

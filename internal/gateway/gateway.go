@@ -86,6 +86,10 @@ type Gateway struct {
 	unreached sync.Map
 
 	delays *ledger.Delays
+	// watcher is for the calls that wait until somebody else resumes their sandboxes.
+	watcher  *ledger.Watcher
+	repauses *repauses
+	pools    batchPools
 
 	mu    sync.Mutex
 	peers map[ledger.IncarnationID]*peer
@@ -108,6 +112,9 @@ func New(ctx context.Context, config Config) (*Gateway, error) {
 		placer:    newPlacer(),
 		tickets:   newTickets(),
 		delays:    config.Ledger.WatchDelays(ctx),
+		watcher:   ledger.NewWatcher(config.Ledger),
+		repauses:  newRepauses(config.Ledger),
+		pools:     batchPools{bytes: poolBytes()},
 		routes:    otter.Must(&otter.Options[string, *peer]{MaximumSize: maxRoutes}),
 		peers:     map[ledger.IncarnationID]*peer{},
 

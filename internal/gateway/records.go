@@ -85,7 +85,7 @@ func (g *Gateway) Update(ctx context.Context, req *api.UpdateRequest) (*api.Sand
 	}
 	req.Target.Key = cmp.Or(req.Target.Key, newKey()) // or a try that was given up could land over a later update
 	// A crashed daemon's successor says Moved until the daemon is marked dead.
-	for delay := time.Duration(0); ; delay = min(2*delay+time.Millisecond, longestWait(0)) {
+	for delay := time.Duration(0); ; delay = min(2*delay+time.Millisecond, time.Second) {
 		if err := sleep(ctx, delay); err != nil {
 			return nil, err
 		}

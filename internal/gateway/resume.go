@@ -110,7 +110,7 @@ func families(records []*ledger.Sandbox) (groups [][]*ledger.Sandbox) {
 		for n < min(groupSize, len(records)) && order(records[0], records[n]) == 0 && openFileBytes(records[:n+1]) <= mostOpenFileBytes {
 			n++
 		}
-		groups, records = append(groups, records[:n]), records[n:]
+		groups, records = append(groups, slices.Clone(records[:n])), records[n:] // so that each is freed as it ends
 	}
 	return groups
 }
@@ -183,6 +183,7 @@ func (g *Gateway) resumeGroup(ctx context.Context, records []*ledger.Sandbox, w 
 	for _, outcome := range outcomes {
 		if outcome.Host != "" {
 			g.routes.Set(outcome.Id, chosen)
+			g.watcher.Wake(outcome.Id)
 		}
 	}
 	return outcomes

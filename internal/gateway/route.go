@@ -6,8 +6,6 @@ import (
 	"sort"
 	"time"
 
-	"google.golang.org/protobuf/types/known/durationpb"
-
 	"github.com/forkyard/forkyard/api"
 	"github.com/forkyard/forkyard/api/apiconnect"
 	"github.com/forkyard/forkyard/internal/ledger"
@@ -109,12 +107,18 @@ func (g *Gateway) forward(ctx context.Context, target *api.Target, begun *bool, 
 	if err := checkTarget(target); err != nil {
 		return err
 	}
-	id, hint, reached := target.Sandbox, target.Host, time.Now()
-	for delay := time.Duration(0); ; delay = min(2*delay+time.Millisecond, longestWait(time.Since(reached))) {
-		if err := g.awaitRoute(ctx, id, delay); err != nil {
+	id, hint, wait := target.Sandbox, target.Host, waiter{g.watcher, target, time.Now()}
+	for delay := time.Duration(0); ; delay = min(2*delay+time.Millisecond, time.Second) {
+		if err := sleep(ctx, delay); err != nil {
 			return err
 		}
 		p, ok := g.routes.GetIfPresent(id)
+		if !ok && delay == 0 {
+			if err := wait.awaitKnownHold(ctx); err != nil {
+				return err
+			}
+			p, ok = g.routes.GetIfPresent(id)
+		}
 		if !ok && hint != "" {
 			p, ok = g.peerNamed(hint)
 			hint = ""
@@ -134,27 +138,22 @@ func (g *Gateway) forward(ctx context.Context, target *api.Target, begun *bool, 
 				return err
 			}
 			p = owner
-			awaitsOthers := p == nil && (record.OnHold || target.Passive || begun != nil && *begun && !record.Displaced)
-			if awaitsOthers && target.Impatient && time.Since(reached) > time.Second {
-				return api.Errorf(api.Interrupted, "the call was interrupted: sandbox %s has been paused for over a second", id)
-			}
-			if p == nil && record.OnHold {
-				if err := checkHold(ctx, id, reached, delay); err != nil {
+			if p == nil && (record.OnHold || target.Passive || begun != nil && *begun && !record.Displaced) {
+				if err := wait.await(ctx, record); err != nil {
 					return err
 				}
+				delay = 0
 				continue
 			}
 			if p == nil {
-				if !awaitsOthers {
-					if err := g.tickets.checkAfter(ctx, record); err != nil {
-						return err
-					}
-					outcome := g.resumeOne(ctx, record)
-					phase.Add(ctx, outcome.Timing)
-					warnCaller(ctx, outcome)
-					if outcome.Failure != nil && outcome.Failure.Kind != api.Moved {
-						return outcome.Failure.Err()
-					}
+				if err := g.tickets.checkAfter(ctx, record); err != nil {
+					return err
+				}
+				outcome := g.resumeOne(ctx, record)
+				phase.Add(ctx, outcome.Timing)
+				warnCaller(ctx, outcome)
+				if outcome.Failure != nil && outcome.Failure.Kind != api.Moved {
+					return outcome.Failure.Err()
 				}
 				if p, ok = g.routes.GetIfPresent(id); !ok {
 					continue
@@ -164,7 +163,7 @@ func (g *Gateway) forward(ctx context.Context, target *api.Target, begun *bool, 
 		}
 		err := p.do(ctx, call)
 		kind := api.KindOf(err)
-		reached = time.Now()
+		wait.since = time.Now()
 		if kind == api.Moved || kind == api.Unavailable {
 			g.routes.Invalidate(id)
 		}
@@ -182,40 +181,6 @@ func (g *Gateway) hasLeft(ctx context.Context, id string, p *peer) bool {
 	defer cancel()
 	record, err := g.ledger.GetSandbox(ctx, id)
 	return errors.Is(err, ledger.ErrNotFound) || err == nil && record.Incarnation != p.id
-}
-
-// awaitRoute sleeps for that long, or until this gateway has resumed the sandbox: its commands run on at once.
-func (g *Gateway) awaitRoute(ctx context.Context, id string, d time.Duration) error {
-	const step = 250 * time.Millisecond
-	for ; d > step; d -= step {
-		if err := sleep(ctx, step); err != nil {
-			return err
-		}
-		if _, ok := g.routes.GetIfPresent(id); ok {
-			return nil
-		}
-	}
-	return sleep(ctx, d)
-}
-
-// holdPatience is how long one try of a call waits for a hold to end. Clients repeat it for as long as it takes.
-const holdPatience = 30 * time.Second
-
-// checkHold returns nil if a call that has waited since began should look again, and otherwise why it waits.
-func checkHold(ctx context.Context, id string, began time.Time, lastDelay time.Duration) error {
-	const retryAfter = time.Second
-	deadline, bounded := ctx.Deadline()
-	// The next delay is at most twice the last. The reason must arrive before the caller's deadline.
-	if time.Since(began) < holdPatience && (!bounded || time.Until(deadline) > 2*lastDelay+retryAfter/4) {
-		return nil
-	}
-	message := "sandbox " + id + " is paused with a hold, and waits for an explicit resume"
-	return (&api.Failure{Kind: api.Unavailable, Message: message, OnHold: true, RetryAfter: durationpb.New(retryAfter)}).Err()
-}
-
-// longestWait spares etcd the commands that sit out a long preemption.
-func longestWait(waited time.Duration) time.Duration {
-	return min(max(waited/60, time.Second), 15*time.Second)
 }
 
 // locate reads a sandbox's record and finds its host, which is nil if it is paused.

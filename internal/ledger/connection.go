@@ -22,6 +22,8 @@ type connection struct {
 	clusterRev atomic.Int64
 	level      atomic.Uint32
 	lanes      lanes
+	// reads has an entry for each readInTurn that is open.
+	reads chan struct{}
 	// batchBytes is about how much goes into one transaction.
 	batchBytes int
 	// answered is how long after opened etcd last answered.
@@ -33,7 +35,7 @@ type connection struct {
 }
 
 func newConnection(store kv.Store) *connection {
-	conn := &connection{store: store, lanes: lanes{name: randomName()}, batchBytes: maxBytes, opened: time.Now()}
+	conn := &connection{store: store, lanes: lanes{name: randomName()}, reads: make(chan struct{}, openReads), batchBytes: maxBytes, opened: time.Now()}
 	conn.closed, conn.close = context.WithCancel(context.Background())
 	return conn
 }

@@ -101,8 +101,9 @@ func decodeGatewayBuild(p kv.Pair) (string, level.Level) {
 	return name, parseLevel(top)
 }
 
-// NoteServing shows that a gateway could take a renewal just now.
+// NoteServing shows that a gateway could take a renewal just now. So it waits in the queue in which a renewal would.
 func (l *Ledger) NoteServing(ctx context.Context) error {
-	_, err := l.conn.retry(ctx, kv.Txn{If: []kv.Cmp{kv.Exists(clusterKey)}, Then: []kv.Op{kv.Put(servedKey, nil)}})
+	ch := &change{hints: []string{servedKey}}
+	_, err := l.conn.apply(ctx, ch)
 	return err
 }

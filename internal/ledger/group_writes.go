@@ -56,9 +56,11 @@ type blame struct {
 func (b *blame) Error() string { return b.request.refusals[b.guard].Error() }
 
 type groupWrites struct {
-	mu      sync.Mutex // comes before lanes.mu
-	waiting []*request
-	busy    map[string]bool // by name
+	mu sync.Mutex // comes before lanes.mu
+	// ready has the requests that takeBundles has yet to look at.
+	ready []*request
+	// busy has an entry for each group that is being written, by name, with the requests that wait for that.
+	busy map[string][]*request
 }
 
 // A bundle is requests that become one change.
@@ -98,7 +100,7 @@ func (l *Ledger) submitToGroups(ctx context.Context, changes []*change) []*reque
 	}
 	if w := &l.groups; len(requests) > 0 {
 		w.mu.Lock()
-		w.waiting = append(w.waiting, requests...)
+		w.ready = append(w.ready, requests...)
 		w.mu.Unlock()
 		l.sendBundles()
 	}
@@ -118,7 +120,7 @@ func (l *Ledger) waitForGroup(r *request) (int64, error) {
 	w := &l.groups
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	if slices.Contains(w.waiting, r) { // takeBundles will drop it
+	if !r.bundled { // takeBundles will drop it
 		return 0, fmt.Errorf("%w: %w", ErrUnavailable, r.ctx.Err())
 	}
 	return 0, fmt.Errorf("%w: %w", ErrUnknown, r.ctx.Err())
@@ -164,30 +166,36 @@ func (w *groupWrites) takeBundles() (bundles []*bundle) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	open := map[string]*bundle{}
-	w.waiting = slices.DeleteFunc(w.waiting, func(r *request) bool {
+	for _, r := range w.ready {
 		if err := r.ctx.Err(); err != nil {
 			r.finish(0, fmt.Errorf("%w: %w", ErrUnavailable, err))
-			return true
+			continue
 		}
-		b := open[r.members[0].was.group.name]
-		if slices.ContainsFunc(r.members, func(m *memberEdit) bool {
-			name := m.was.group.name
-			return w.busy[name] && (b == nil || open[name] != b)
-		}) {
-			return false
+		first := r.members[0].was.group.name
+		b := open[first]
+		if i := slices.IndexFunc(r.members, func(m *memberEdit) bool {
+			_, busy := w.busy[m.was.group.name]
+			return busy && (b == nil || open[m.was.group.name] != b)
+		}); i >= 0 {
+			name := r.members[i].was.group.name
+			w.busy[name] = append(w.busy[name], r)
+			continue
 		}
 		if b == nil {
 			b = &bundle{written: map[string]bool{}}
 			bundles = append(bundles, b)
 		}
-		if !b.add(r) {
-			return false
+		if r.bundled = b.add(r); !r.bundled {
+			w.busy[first] = append(w.busy[first], r)
+			continue
 		}
 		for _, m := range r.members {
-			w.busy[m.was.group.name], open[m.was.group.name] = true, b
+			if name := m.was.group.name; open[name] == nil {
+				w.busy[name], open[name] = nil, b
+			}
 		}
-		return true
-	})
+	}
+	w.ready = nil
 	return bundles
 }
 
@@ -348,7 +356,7 @@ func (w *groupWrites) settle(b *bundle, rev int64, err error) {
 		for _, r := range b.requests {
 			r.learn(&p, true)
 		}
-		for _, r := range w.waiting {
+		for _, r := range w.busy[suffix(p.Key, sandboxPrefix, 0)] {
 			r.learn(&p, false)
 		}
 	}
@@ -365,10 +373,15 @@ func (w *groupWrites) settle(b *bundle, rev int64, err error) {
 			r.finish(rev, err)
 		}
 	}
-	w.waiting = slices.Insert(w.waiting, 0, again...)
-	for _, p := range b.versions {
-		delete(w.busy, suffix(p.Key, sandboxPrefix, 0))
+	for _, r := range again {
+		r.bundled = false
 	}
+	for _, p := range b.versions {
+		name := suffix(p.Key, sandboxPrefix, 0)
+		again = append(again, w.busy[name]...)
+		delete(w.busy, name)
+	}
+	w.ready = slices.Insert(w.ready, 0, again...)
 }
 
 // learn tells r's members of a version of a group. Unless that is surely later than theirs, its revision must say so:

@@ -49,8 +49,9 @@ type Ledger struct {
 	Uploads  *Uploads
 	Accounts *Accounts
 
-	conn   *connection
-	groups groupWrites
+	conn    *connection
+	groups  groupWrites
+	singles singleReads
 	// ungrouped is set by tests, to get a record for each sibling, as level 1 stored them.
 	ungrouped bool
 	// reading counts the records that a host is reading in bulk. It is nil for any other role.
@@ -62,15 +63,19 @@ type Ledger struct {
 func newLedger(store kv.Store) *Ledger {
 	conn := newConnection(store)
 	space := &Space{conn: conn}
-	return &Ledger{
+	l := &Ledger{
 		Space:    space,
 		Keys:     &IdempotencyKeys{conn: conn, space: space},
 		Guard:    &StoreGuard{conn: conn},
 		Uploads:  &Uploads{conn: conn},
 		Accounts: &Accounts{conn: conn},
 		conn:     conn,
-		groups:   groupWrites{busy: map[string]bool{}},
+		groups:   groupWrites{busy: map[string][]*request{}},
 	}
+	l.singles.getInto = func(ctx context.Context, ids []string, records []*Sandbox) error {
+		return l.getInto(ctx, conn.read, ids, records)
+	}
+	return l
 }
 
 // SetBatchBytes sets about how much goes into one transaction. Tests lower it before any write, so that small forks take several.

@@ -47,8 +47,8 @@ type request struct {
 	then func()
 	// batch is what it was sent with, under lanes.mu.
 	batch []*request
-	// alone keeps it out of others' bundles. It is under groupWrites.mu.
-	alone bool
+	// alone keeps it out of others' bundles, and bundled says that it is in one. They are under groupWrites.mu.
+	alone, bundled bool
 	// Set before done is closed.
 	rev int64
 	err error
@@ -326,20 +326,25 @@ func (conn *connection) drive(ln *lane, batch []*request, bytes int) {
 		if err != nil {
 			r.err = err
 		}
-		if close(r.done); r.then != nil {
+		close(r.done)
+	}
+	for _, r := range batch {
+		if r.then != nil {
 			r.then()
 		}
 	}
 }
 
+func (r *request) wanted() <-chan struct{} { return r.ctx.Done() }
+
 // whileWanted returns a context that ends once those of all requests have.
-func whileWanted(parent context.Context, batch []*request) (context.Context, context.CancelFunc) {
+func whileWanted[R interface{ wanted() <-chan struct{} }](parent context.Context, batch []R) (context.Context, context.CancelFunc) {
 	ctx, cancel := context.WithCancel(parent)
 	go func() {
 		defer cancel()
 		for _, r := range batch {
 			select {
-			case <-r.ctx.Done():
+			case <-r.wanted():
 			case <-ctx.Done():
 			}
 		}

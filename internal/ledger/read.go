@@ -26,12 +26,15 @@ const familiesAtOnce = 96
 // their renewals would wait while etcd read every record for them.
 const hostReads = 32
 
+// A reader is a connection's read or readInTurn.
+type reader func(context.Context, ...kv.Op) (kv.Result, error)
+
 // readSandboxes runs fewer than kv.MaxOps reads of sandbox records, and passes
 // each record to visit with the index of its read, unless its fork is pending
 // at the same revision.
-func (l *Ledger) readSandboxes(ctx context.Context, ops []kv.Op, visit func(op int, s *Sandbox)) ([]kv.Reply, error) {
+func (l *Ledger) readSandboxes(ctx context.Context, read reader, ops []kv.Op, visit func(op int, s *Sandbox)) ([]kv.Reply, error) {
 	asked := time.Now()
-	res, err := l.conn.read(ctx, append(slices.Clip(ops), kv.Prefix(pendingPrefix).Keys())...)
+	res, err := read(ctx, append(slices.Clip(ops), kv.Prefix(pendingPrefix).Keys())...)
 	if err != nil {
 		return nil, err
 	}
@@ -63,8 +66,15 @@ func (l *Ledger) GetSandboxes(ctx context.Context, ids []string) ([]*Sandbox, er
 	if len(ids) == 0 {
 		return records, nil
 	}
+	if len(ids) == 1 {
+		record, err := l.singles.get(ctx, ids[0])
+		if err != nil {
+			return nil, err
+		}
+		return []*Sandbox{record}, nil
+	}
 	size, reading := 4*GroupSize, l.reading.Load()
-	paced := reading != nil && len(ids) > 1
+	paced := reading != nil
 	if paced {
 		size = hostReads
 	}
@@ -75,7 +85,7 @@ func (l *Ledger) GetSandboxes(ctx context.Context, ids []string) ([]*Sandbox, er
 			}
 			defer reading.Release(int64(len(ids)))
 		}
-		return l.getInto(ctx, ids, records[start:])
+		return l.getInto(ctx, l.conn.readInTurn, ids, records[start:])
 	})
 	if err != nil {
 		return nil, err
@@ -84,7 +94,7 @@ func (l *Ledger) GetSandboxes(ctx context.Context, ids []string) ([]*Sandbox, er
 }
 
 // getInto reads each id's own key and its group's at one revision. Neighbours in ids that can share a group take one read.
-func (l *Ledger) getInto(ctx context.Context, ids []string, records []*Sandbox) error {
+func (l *Ledger) getInto(ctx context.Context, read reader, ids []string, records []*Sandbox) error {
 	for len(ids) > 0 {
 		var ops []kv.Op
 		var runs [][2]int // of ids, by op
@@ -102,7 +112,7 @@ func (l *Ledger) getInto(ctx context.Context, ids []string, records []*Sandbox) 
 			}
 			ops, runs = append(ops, op), append(runs, [2]int{start, end})
 		}
-		_, err := l.readSandboxes(ctx, ops, func(op int, s *Sandbox) {
+		_, err := l.readSandboxes(ctx, read, ops, func(op int, s *Sandbox) {
 			for i, taken := runs[op][0], false; i < runs[op][1]; i++ {
 				if ids[i] == s.ID {
 					if records[i] = s; taken {
@@ -220,7 +230,7 @@ func (l *Ledger) listSandboxes(ctx context.Context, labels map[string]string, pa
 		}
 		byOp, read, replies := make([][]*Sandbox, len(ops)), make([]int, len(ops)), make([]kv.Reply, len(ops))
 		err = inChunks(ctx, ops, familiesAtOnce, func(ctx context.Context, start int, ops []kv.Op) error {
-			some, err := l.readSandboxes(ctx, ops, func(i int, s *Sandbox) {
+			some, err := l.readSandboxes(ctx, l.conn.readInTurn, ops, func(i int, s *Sandbox) {
 				i += start
 				if read[i]++; s.ID > page && (tombstones || !s.Destroyed) && matches(s.Labels, labels) {
 					byOp[i] = append(byOp[i], s)
@@ -317,7 +327,7 @@ func getAll[R any](ctx context.Context, l *Ledger, prefix string, names []string
 		for i, name := range chunk {
 			ops[i] = kv.Get(prefix + name)
 		}
-		res, err := l.conn.read(ctx, ops...)
+		res, err := l.conn.readInTurn(ctx, ops...)
 		if err != nil {
 			return nil, err
 		}
