@@ -12,7 +12,7 @@ import (
 const partSeconds = 75
 
 // cut shares each suite's tests out among lanes, and returns the widest lanes first, and of those the longest.
-// The narrow ones then fill what is left.
+// The narrow ones then fill what is left. The linters come before all, as their failures are the quickest to mend.
 func cut(tests []test, costs record) (lanes []*lane) {
 	tenths := func(t test) int { return int(math.Ceil(10 * costs.of(t).wall)) }
 	for _, s := range suites {
@@ -32,7 +32,15 @@ func cut(tests []test, costs record) (lanes []*lane) {
 		}
 		lanes = append(lanes, own...)
 	}
-	slices.SortStableFunc(lanes, func(a, b *lane) int { return cmp.Or(b.suite.cores-a.suite.cores, cmp.Compare(b.expected, a.expected)) })
+	width := func(l *lane) int {
+		if l.suite.name == "lint" {
+			return math.MaxInt
+		}
+		return l.suite.cores
+	}
+	slices.SortStableFunc(lanes, func(a, b *lane) int {
+		return cmp.Or(cmp.Compare(width(b), width(a)), cmp.Compare(b.expected, a.expected))
+	})
 	return lanes
 }
 

@@ -47,6 +47,7 @@ func (l *lane) run(ctx context.Context, cores []int) result {
 		limit := laneLimit * time.Duration(l.suite.cores) / time.Duration(len(cores))
 		ctx, cancel := context.WithTimeoutCause(ctx, limit, fmt.Errorf("it has passed its limit of %v", limit))
 		defer cancel()
+		endWatch := watch(limit-2*grace, dir) // a Go test's own timeout comes one grace before the limit
 		for _, batch := range l.batches() {
 			failed = append(failed, l.runBatch(ctx, batch, cores, dir, log, r.costs))
 			if ctx.Err() != nil {
@@ -54,6 +55,7 @@ func (l *lane) run(ctx context.Context, cores []int) result {
 				break
 			}
 		}
+		r.stuck = endWatch()
 		// What a killed test has left mounted is not ours to empty.
 		_ = exec.Command("rm", "-rf", "--one-file-system", dir).Run()
 		return errors.Join(failed...)

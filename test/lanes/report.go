@@ -20,6 +20,8 @@ type result struct {
 	took        time.Duration
 	err         error
 	costs       map[test]cost
+	// machine is its state at the end. stuck is what a lane was doing if it came near its limit.
+	machine, stuck string
 }
 
 func (r *result) log() string { return filepath.Join(logs, r.name+".log") }
@@ -41,11 +43,12 @@ func (r *result) cpu() (seconds float64) {
 // finish does the work, and prints a line on it.
 func (r *result) finish(work func(log *os.File) error) {
 	r.began = time.Now()
+	before := readCPUTime()
 	log, err := os.OpenFile(r.log(), os.O_CREATE|os.O_WRONLY|os.O_APPEND, 0o644)
 	if err == nil {
 		err = errors.Join(work(log), log.Close())
 	}
-	r.err, r.took = err, time.Since(r.began)
+	r.err, r.took, r.machine = err, time.Since(r.began), machineSince(before)
 	text := fmt.Sprintf("%-4s %s in %v\n", r.verdict(), r.name, r.took.Round(time.Second))
 	if err != nil {
 		output, _ := os.ReadFile(r.log())
@@ -94,13 +97,13 @@ func report(results []result, began time.Time) {
 	fmt.Printf("In all %v. The logs are in %s.\n", time.Since(began).Round(time.Second), logs)
 }
 
-// failures names each lane that failed, and says briefly why.
+// failures names each lane that failed, and says why, and under what conditions.
 func failures(results []result) error {
 	var failed []error
 	for _, r := range results {
 		if r.err != nil {
 			output, _ := os.ReadFile(r.log())
-			failed = append(failed, fmt.Errorf("%s failed: %w\n%.3000s", r.name, r.err, summary(string(output))))
+			failed = append(failed, fmt.Errorf("%s failed: %w\n%.20000s%.20000s%s", r.name, r.err, r.stuck, summary(string(output)), conditions(r, string(output), results)))
 		}
 	}
 	return errors.Join(failed...)

@@ -13,6 +13,7 @@ var (
 	goMessage = regexp.MustCompile(`^ +\w+\.go:\d+: `)
 	// dump matches the logs and goroutines that a cluster prints once its test has failed.
 	dump          = regexp.MustCompile(`^ +\w+\.go:\d+: (\S+\.log:$|== |$)`)
+	groupedStack  = regexp.MustCompile(`(?m)^\d+ \[.*`)
 	pythonSection = regexp.MustCompile(`^_+ .*test_.* _+$`)
 	// pythonRunning matches a test without a verdict, which is what an interrupted pytest leaves.
 	pythonRunning = regexp.MustCompile(`^tests/\S+::\w+(\[.*\])? $`)
@@ -20,7 +21,7 @@ var (
 
 // summary returns the failures in a log, each with a few words on its cause. It is for the end of a run, which may be all that CI shows.
 func summary(log string) string {
-	const mostMessages = 3
+	const mostMessages, mostStacks = 3, 80
 	var text strings.Builder
 	show := func(indent string, lines ...string) {
 		fmt.Fprintf(&text, "%s%.400s\n", indent, strings.Join(strings.Fields(strings.Join(lines, " ")), " "))
@@ -47,6 +48,9 @@ func summary(log string) string {
 			show("", line)
 			for _, running := range leading(rest[1:], "\t\t", 20) {
 				show("    running: ", running)
+			}
+			for _, stack := range groupedStack.FindAllString(groupGoroutines(strings.Join(rest, "\n")), mostStacks) {
+				show("    goroutines: ", stack)
 			}
 		case strings.HasPrefix(line, "WARNING: DATA RACE"):
 			show("", lines[i:min(i+4, len(lines))]...)

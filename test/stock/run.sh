@@ -21,10 +21,15 @@ if [[ ${1-} == all ]]; then
 	export MORE_PACKAGES=gdb,nodejs,default-jdk-headless
 fi
 
+# explain runs in a guest after a failure. The roles outlive the tests, and write their goroutines to the journal when they are asked.
+explain='payload/stuck.sh; journalctl -q -n 60 -u "forkyard-*" | cut -c-400; since=$(date +@%s)
+	pkill -USR1 -f "^[^ ]*forkyard host .*--part daemon" && sleep 5 && journalctl -q -o cat -u forkyard-host --since "$since"'
+
 # prepare leaves in $work/payload the .deb, and each package's tests with their data.
 prepare() {
 	scripts/release.sh "$work/payload" deb
 	rm "$work"/payload/forkyard-*
+	cp scripts/stuck.sh "$work/payload/"
 	# shellcheck disable=SC2016
 	go list -tags stock -f '{{if or .TestGoFiles .XTestGoFiles}}{{slice .ImportPath (len .Module.Path)}}{{end}}' ./test/stock "${packages[@]/#/./}" |
 		cut -c2- >"$work/packages"
@@ -48,7 +53,8 @@ try() {
 		if timeout 45m $guest "$dir" run "cd payload/$package && FORKYARD_CACHE=/root/payload FORKYARD_EMULATED=1 FORKYARD_STOCK=$extent ./test -test.v -test.run=${only[$package]-.} -test.timeout $timeout" >"$dir/test.log" 2>&1; then
 			printf 'ok  \t%s\t%ds\t%d tests on %s\n' "$package" $((SECONDS - began)) "$(grep -c -e '--- PASS' "$dir/test.log")" "$1"
 		else
-			grep -v -e '^=== ' -e '--- PASS' "$dir/test.log" | tail -200
+			grep -v -e '^=== ' -e '--- PASS' "$dir/test.log" | tail -5000
+			timeout 2m $guest "$dir" run "$explain"
 			printf 'FAIL\t%s\ton %s\n' "$package" "$1"
 			failed=1
 		fi
