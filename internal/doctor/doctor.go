@@ -24,7 +24,7 @@ type Finding = jail.Finding
 func Check() error { return missing(inspect()) }
 
 // Diagnose reports on all that Check looks at, and on optional features. If nothing is missing, it goes on to run a
-// cluster of one host in a new directory beneath dir, and to create, snapshot and fork a sandbox there.
+// cluster of one host in a new directory beneath dir, and to create, snapshot and fork a sandbox there. It then starts one with several containers.
 func Diagnose(ctx context.Context, dir string) []Finding {
 	findings := inspect()
 	if missing(findings) != nil {
@@ -34,7 +34,7 @@ func Diagnose(ctx context.Context, dir string) []Finding {
 	if missing(findings) != nil {
 		return findings
 	}
-	return append(findings, trySandbox(ctx, dir))
+	return append(findings, trySandboxes(ctx, dir)...)
 }
 
 // TrialParent returns the directory for Diagnose. If dir has yet to be made, that is its nearest ancestor, which is on the same disk.

@@ -27,28 +27,49 @@ const (
 	guestFile    = "/remembered"
 	// guestScript keeps its first line of input in memory and in a file. After a second line it prints both.
 	guestScript  = `read kept; echo $kept >` + guestFile + `; read second; read written <` + guestFile + `; echo $kept; echo $written`
+	image        = "doctor"
 	trialPrefix  = "forkyard-doctor-"
 	trialTimeout = 6 * time.Minute // for an emulated machine that is short of cores
 )
 
-func trySandbox(ctx context.Context, parent string) Finding {
+func trySandboxes(ctx context.Context, parent string) []Finding {
 	const name = "creating, snapshotting and forking a sandbox"
 	dir, err := os.MkdirTemp(parent, trialPrefix)
 	if err != nil {
-		return Finding{Name: name, Err: fmt.Errorf("%w; name a directory with --dir", err)}
+		return []Finding{{Name: name, Err: fmt.Errorf("%w; name a directory with --dir", err)}}
 	}
 	defer os.RemoveAll(dir)
 	ctx, cancel := context.WithTimeout(ctx, trialTimeout)
 	defer cancel()
 	config := local.Config{Dir: dir, Hosts: 1, Listen: "127.0.0.1:0", HostFlags: []string{"--memory", "1GiB"}}
-	if err := local.Visit(ctx, config, forkOnce); err != nil {
-		return Finding{Name: name, Err: fmt.Errorf("%w; the host's log ends:\n%s", err, logTail(filepath.Join(dir, "logs", "host0.log")))}
+	containers := Finding{Name: "starting a sandbox with several containers", Optional: true}
+	err = local.Visit(ctx, config, func(ctx context.Context, yard *client.Client) error {
+		err := forkOnce(ctx, yard)
+		if err == nil {
+			containers.Err = startContainers(ctx, yard, filepath.Join(dir, "compose.yaml"))
+		}
+		return err
+	})
+	if err != nil {
+		return []Finding{{Name: name, Err: fmt.Errorf("%w; the host's log ends:\n%s", err, logTail(filepath.Join(dir, "logs", "host0.log")))}}
 	}
-	return Finding{Name: name}
+	return []Finding{{Name: name}, containers}
+}
+
+// startContainers writes its compose file to path.
+func startContainers(ctx context.Context, yard *client.Client, path string) error {
+	const service = "{image: " + image + ", mem_limit: 128m}"
+	if err := os.WriteFile(path, []byte("services: {a: "+service+", b: "+service+"}"), 0o600); err != nil {
+		return err
+	}
+	box, err := yard.CreateCompose(ctx, []string{path})
+	if err != nil {
+		return fmt.Errorf("%w; compose tasks cannot run here", err)
+	}
+	return box.Destroy(ctx)
 }
 
 func forkOnce(ctx context.Context, yard *client.Client) error {
-	const image = "doctor"
 	files, err := guestImage()
 	if err != nil {
 		return fmt.Errorf("make an image: %w", err)

@@ -57,7 +57,8 @@ func TestDoctorFromABusyShell(t *testing.T) {
 		trap 'kill $! 2>/dev/null || true' EXIT
 		forkyard doctor
 		[[ $(</proc/$$/cgroup) == "$before" ]]`)
-	if !strings.Contains(out, "ok       udev rule") || !strings.Contains(out, "ok       creating, snapshotting and forking") {
+	if !strings.Contains(out, "ok       udev rule") || !strings.Contains(out, "ok       creating, snapshotting and forking") ||
+		!strings.Contains(out, "ok       starting a sandbox with several containers") {
 		t.Error(out)
 	}
 }

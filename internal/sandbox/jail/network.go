@@ -62,7 +62,7 @@ func (j *Jail) connect(t *table) error {
 		t.makeNetwork(nil)
 	default:
 		if hasIPv6() {
-			t.writeFile("proc/sys/net/ipv6/conf/"+egress.DeviceName+"/disable_ipv6", "1")
+			t.writeFile("proc/sys/net/ipv6/conf/"+egress.FirstDeviceName+"/disable_ipv6", "1")
 		}
 		t.makeNetwork(egress.ContainerRequests(j.container.Address, j.holder.addresses()))
 		return j.holder.network.AddContainer(j.pid, j.container.Address)
