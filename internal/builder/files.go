@@ -6,6 +6,7 @@ import (
 	"bytes"
 	"cmp"
 	"compress/bzip2"
+	"context"
 	"crypto/sha256"
 	"errors"
 	"fmt"
@@ -183,12 +184,12 @@ func (f *Files) addLocal(name, local string) error {
 }
 
 // ContextFromTar is ContextFromDir for an uncompressed tar, in which the Dockerfile is known by its text.
-func ContextFromTar(r io.Reader, dockerfile string) (*Files, error) {
+func ContextFromTar(ctx context.Context, r io.Reader, dockerfile string) (*Files, error) {
 	files, err := readTar(r, newAccount(), false)
 	if err != nil {
 		return nil, err
 	}
-	if err := files.dropIgnored(files.ignoreFileOf(dockerfile)); err != nil {
+	if err := files.dropIgnored(ctx, files.ignoreFileOf(dockerfile)); err != nil {
 		files.Close()
 		return nil, err
 	}
@@ -196,7 +197,7 @@ func ContextFromTar(r io.Reader, dockerfile string) (*Files, error) {
 }
 
 // ContextWithDockerfile is for an uncompressed tar as Docker's clients send it: they have left out what is ignored, and put the Dockerfile in.
-func ContextWithDockerfile(r io.Reader, name string) (_ *Files, dockerfile string, err error) {
+func ContextWithDockerfile(ctx context.Context, r io.Reader, name string) (_ *Files, dockerfile string, err error) {
 	files, err := readTar(r, newAccount(), false)
 	if err != nil {
 		return nil, "", err
@@ -211,7 +212,7 @@ func ContextWithDockerfile(r io.Reader, name string) (_ *Files, dockerfile strin
 		err = e.writeTo(&text)
 	}
 	if err == nil { // which drops the Dockerfile too, if that is ignored
-		err = files.dropIgnored(files.ignoreFileOf(text.String()))
+		err = files.dropIgnored(ctx, files.ignoreFileOf(text.String()))
 	}
 	if err != nil {
 		files.Close()
@@ -241,7 +242,8 @@ func (f *Files) ignoreFileOf(dockerfile string) string {
 	return cmp.Or(first, ignoreFile)
 }
 
-func (f *Files) dropIgnored(listName string) error {
+// dropIgnored tries every pattern on every file, which can take long.
+func (f *Files) dropIgnored(ctx context.Context, listName string) error {
 	list := f.entries[f.resolve(listName)]
 	if list == nil || list.open == nil {
 		return nil
@@ -262,6 +264,9 @@ func (f *Files) dropIgnored(listName string) error {
 	f.entries = newFiles(nil).entries
 	f.giveBack(usage{f.held.entries, f.held.names, f.held.entries*bytesPerEntry + f.held.names, 0})
 	for name, e := range all {
+		if err := ctx.Err(); err != nil {
+			return err
+		}
 		skip, err := ignored.MatchesOrParentMatches(name)
 		if err != nil {
 			return invalid("%s: %v", ignoreFile, err)

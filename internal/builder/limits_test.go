@@ -4,6 +4,7 @@ import (
 	"archive/tar"
 	"bytes"
 	"compress/gzip"
+	"context"
 	"fmt"
 	"io"
 	"runtime"
@@ -33,7 +34,7 @@ func contextOf(count int, name func(int) string) (*Files, error) {
 		}
 		w.CloseWithError(archive.Close())
 	}()
-	return ContextFromTar(r, "")
+	return ContextFromTar(context.Background(), r, "")
 }
 
 // parsed carries out the global arguments, which needs no cluster.

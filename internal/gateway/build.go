@@ -34,7 +34,7 @@ func (g *Gateway) build(ctx context.Context, in *connect.ClientStream[api.BuildI
 	req := in.Msg()
 	dockerfile := cmp.Or(string(req.RawDockerfile), req.Dockerfile)
 	archive := &contextReader{in: in, unread: req.Tar}
-	files, err := builder.ContextFromTar(archive, dockerfile)
+	files, err := builder.ContextFromTar(ctx, archive, dockerfile)
 	if err != nil {
 		return nil, err
 	}

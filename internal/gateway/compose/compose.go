@@ -8,15 +8,20 @@ package compose
 import (
 	"fmt"
 
+	"golang.org/x/sync/semaphore"
+
 	"github.com/forkyard/forkyard/api"
 	"github.com/forkyard/forkyard/client"
 )
 
 // A Service serves the calls that api/compose.proto describes.
-type Service struct{ yard *client.Client }
+type Service struct {
+	yard    *client.Client
+	readers *semaphore.Weighted
+}
 
 // New returns one that calls yard, which should accept interrupted commands.
-func New(yard *client.Client) *Service { return &Service{yard} }
+func New(yard *client.Client) *Service { return &Service{yard, semaphore.NewWeighted(maxReaders)} }
 
 func invalid(format string, args ...any) error { return api.Errorf(api.Invalid, format, args...) }
 

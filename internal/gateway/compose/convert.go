@@ -21,7 +21,7 @@ import (
 // convert returns the services of a project that checkSupported has passed, each after those that it depends on.
 func (r *reading) convert(project *types.Project) (services []*api.ComposeService, err error) {
 	if len(project.Services) == 0 || len(project.Services) > api.MaxContainers {
-		return nil, invalid("a compose file must have between 1 and %d services, and has %d", api.MaxContainers, len(project.Services))
+		return nil, wrongCount(len(project.Services))
 	}
 	var containers []*api.Container
 	for _, name := range inOrder(project) {

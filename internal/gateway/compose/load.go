@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
 	"maps"
 	"path"
 	"regexp"
@@ -19,7 +18,6 @@ import (
 	"github.com/compose-spec/compose-go/v2/override"
 	"github.com/compose-spec/compose-go/v2/template"
 	"github.com/compose-spec/compose-go/v2/types"
-	"github.com/sirupsen/logrus"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/forkyard/forkyard/api"
@@ -40,9 +38,6 @@ const (
 
 const projectName = "task"
 
-// The library's warnings are for the author of a file, and not for a gateway's log.
-func init() { logrus.SetOutput(io.Discard) }
-
 // A reading is one call of Read.
 type reading struct {
 	*api.ReadComposeRequest
@@ -52,11 +47,8 @@ type reading struct {
 
 var errWanted = errors.New("a file is needed that the request lacks")
 
-// Read implements Compose.
-func (*Service) Read(ctx context.Context, req *api.ReadComposeRequest) (*api.ComposeProject, error) {
-	if len(req.Paths) == 0 || proto.Size(req) > maxRequestBytes {
-		return nil, invalid("give at least one compose file, and at most %d KiB with all that it includes", maxRequestBytes>>10)
-	}
+// readFiles is Read, in the process that reader.go starts.
+func readFiles(ctx context.Context, req *api.ReadComposeRequest) (*api.ComposeProject, error) {
 	r := &reading{ReadComposeRequest: req}
 	services, err := r.services(ctx)
 	switch {
@@ -92,7 +84,7 @@ func (r *reading) services(ctx context.Context) ([]*api.ComposeService, error) {
 	directory := cmp.Or(r.Directory, path.Dir(r.Paths[0]))
 	model, env, err := r.model(ctx, types.IncludeConfig{Path: r.Paths, ProjectDirectory: directory}, r.Variables)
 	if err == nil {
-		err = checkSupported(model)
+		err = cmp.Or(checkSupported(model), checkCount(model))
 	}
 	if err != nil {
 		return nil, err
@@ -111,6 +103,26 @@ func (r *reading) services(ctx context.Context) ([]*api.ComposeService, error) {
 		return nil, err
 	}
 	return r.convert(project)
+}
+
+// checkCount refuses too many services before the library looks for cycles among them, which follows every path.
+// Those with profiles are counted by convert, once it is known which are on.
+func checkCount(model map[string]any) error {
+	services, _ := model["services"].(map[string]any)
+	count := 0
+	for _, service := range services {
+		if settings, _ := service.(map[string]any); isUnset(settings["profiles"]) {
+			count++
+		}
+	}
+	if count > api.MaxContainers {
+		return wrongCount(count)
+	}
+	return nil
+}
+
+func wrongCount(services int) error {
+	return invalid("a compose file must have between 1 and %d services, and has %d", api.MaxContainers, services)
 }
 
 // file returns the contents of one of the client's files, or nil if an optional one does not exist.

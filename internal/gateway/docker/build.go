@@ -69,7 +69,7 @@ func buildRequest(r *http.Request) (req builder.Request, err error) {
 		return req, err
 	}
 	defer archive.Close()
-	req.Context, req.Dockerfile, err = builder.ContextWithDockerfile(archive, cmp.Or(query.Get("dockerfile"), "Dockerfile"))
+	req.Context, req.Dockerfile, err = builder.ContextWithDockerfile(r.Context(), archive, cmp.Or(query.Get("dockerfile"), "Dockerfile"))
 	_, _ = io.Copy(io.Discard, r.Body) // only then does an HTTP/1.1 server notice that its caller has gone
 	return req, err
 }
