@@ -532,6 +532,8 @@ type HostBatch struct {
 	Hold bool `protobuf:"varint,20,opt,name=hold,proto3" json:"hold,omitempty"`
 	// For Pause: it is for Yard.Hold, so the answer does not wait for the saves. A host of 0.2.0 waits for them.
 	Detached bool `protobuf:"varint,240,opt,name=detached,proto3" json:"detached,omitempty"`
+	// From ListRunning: those that a hold has yet to pause.
+	Held []string `protobuf:"bytes,410,rep,name=held,proto3" json:"held,omitempty"`
 	// For Park: as in BatchRequest.
 	Offload bool `protobuf:"varint,25,opt,name=offload,proto3" json:"offload,omitempty"`
 	// For Resume: as in BatchRequest.
@@ -646,6 +648,13 @@ func (x *HostBatch) GetDetached() bool {
 		return x.Detached
 	}
 	return false
+}
+
+func (x *HostBatch) GetHeld() []string {
+	if x != nil {
+		return x.Held
+	}
+	return nil
 }
 
 func (x *HostBatch) GetOffload() bool {
@@ -1074,7 +1083,7 @@ const file_api_host_proto_rawDesc = "" +
 	"\x04data\x18\x02 \x01(\bR\x04data\"2\n" +
 	"\bEviction\x12\x12\n" +
 	"\x04only\x18\x01 \x03(\fR\x04only\x12\x12\n" +
-	"\x04keep\x18\x02 \x03(\fR\x04keep\"\xc3\t\n" +
+	"\x04keep\x18\x02 \x03(\fR\x04keep\"\xd8\t\n" +
 	"\tHostBatch\x12\x10\n" +
 	"\x03ids\x18\x01 \x03(\tR\x03ids\x12\x18\n" +
 	"\arecover\x18\x02 \x01(\bR\arecover\x12/\n" +
@@ -1082,7 +1091,8 @@ const file_api_host_proto_rawDesc = "" +
 	"\x06waited\x18\v \x01(\v2\x19.google.protobuf.DurationR\x06waited\x12\x10\n" +
 	"\x03key\x18\x04 \x01(\tR\x03key\x12\x12\n" +
 	"\x04hold\x18\x14 \x01(\bR\x04hold\x12\x1b\n" +
-	"\bdetached\x18\xf0\x01 \x01(\bR\bdetached\x12\x18\n" +
+	"\bdetached\x18\xf0\x01 \x01(\bR\bdetached\x12\x13\n" +
+	"\x04held\x18\x9a\x03 \x03(\tR\x04held\x12\x18\n" +
 	"\aoffload\x18\x19 \x01(\bR\aoffload\x12\"\n" +
 	"\ror_files_only\x18$ \x01(\bR\vorFilesOnly\x12 \n" +
 	"\vincarnation\x18B \x01(\tR\vincarnation\x12\x1c\n" +

@@ -3435,7 +3435,11 @@ type ListRequest struct {
 	Limit  uint32                 `protobuf:"varint,2,opt,name=limit,proto3" json:"limit,omitempty"`
 	Page   string                 `protobuf:"bytes,3,opt,name=page,proto3" json:"page,omitempty"`
 	// Only those whose ids begin with this.
-	Prefix        string `protobuf:"bytes,60,opt,name=prefix,proto3" json:"prefix,omitempty"`
+	Prefix string `protobuf:"bytes,60,opt,name=prefix,proto3" json:"prefix,omitempty"`
+	// For ListSandboxes: `on_hold` is also set for those that a Hold has yet to pause.
+	// Off, as `on_hold` otherwise means that a sandbox is saved. Turn it on before destroying what may be meant to stay. It gains no speed.
+	// See journal/short-notice.md.
+	PendingHolds  bool `protobuf:"varint,410,opt,name=pending_holds,json=pendingHolds,proto3" json:"pending_holds,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3496,6 +3500,13 @@ func (x *ListRequest) GetPrefix() string {
 		return x.Prefix
 	}
 	return ""
+}
+
+func (x *ListRequest) GetPendingHolds() bool {
+	if x != nil {
+		return x.PendingHolds
+	}
+	return false
 }
 
 type ListSandboxesResponse struct {
@@ -9653,12 +9664,13 @@ const file_api_yard_proto_rawDesc = "" +
 	"\x03key\x18\x01 \x01(\tR\x03key\"o\n" +
 	"\fForkResponse\x122\n" +
 	"\tsandboxes\x18\x01 \x03(\v2\x14.forkyard.v1.SandboxR\tsandboxes\x12+\n" +
-	"\x06timing\x18\x02 \x01(\v2\x13.forkyard.v1.TimingR\x06timing\"\xc8\x01\n" +
+	"\x06timing\x18\x02 \x01(\v2\x13.forkyard.v1.TimingR\x06timing\"\xee\x01\n" +
 	"\vListRequest\x12<\n" +
 	"\x06labels\x18\x01 \x03(\v2$.forkyard.v1.ListRequest.LabelsEntryR\x06labels\x12\x14\n" +
 	"\x05limit\x18\x02 \x01(\rR\x05limit\x12\x12\n" +
 	"\x04page\x18\x03 \x01(\tR\x04page\x12\x16\n" +
-	"\x06prefix\x18< \x01(\tR\x06prefix\x1a9\n" +
+	"\x06prefix\x18< \x01(\tR\x06prefix\x12$\n" +
+	"\rpending_holds\x18\x9a\x03 \x01(\bR\fpendingHolds\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"h\n" +

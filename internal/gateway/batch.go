@@ -64,7 +64,8 @@ func (g *Gateway) Hold(ctx context.Context, req *api.BatchRequest, out *connect.
 		return invalid("a hold has no deadline; give it to the pause that follows")
 	}
 	req.Hold = true
-	return g.runBatch(context.WithValue(ctx, detachedKey{}, true), req, g.ledger.ListSandboxes, g.pauseRound, pausing, out.Send)
+	hold := ordering(ledger.Holds{Ledger: g.ledger}.Begin, g.pauseRound)
+	return g.runBatch(context.WithValue(ctx, detachedKey{}, true), req, g.ledger.ListSandboxes, hold, pausing, out.Send)
 }
 
 // detachedKey marks the context of a Hold, whose hosts answer before they have saved anything.
@@ -137,7 +138,7 @@ func (g *Gateway) runBatch(ctx context.Context, req *api.BatchRequest, list list
 	stream := keepAlive(cancelIfUnread(send, ticketLife, cancel), &api.Progress{})
 	defer stream.close()
 
-	b := &batch{Gateway: g, req: req, kind: kind, selection: g.ledger.Select(kind, req.Key, req.Labels), act: act, send: stream.send, cancel: cancel}
+	b := &batch{Gateway: g, req: req, kind: kind, selection: holds{g}.selection(ctx, kind, req), act: act, send: stream.send, cancel: cancel}
 	pool := kind
 	if ctx.Value(detachedKey{}) != nil {
 		pool = "hold"

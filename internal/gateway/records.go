@@ -54,7 +54,10 @@ func (g *Gateway) ListSandboxes(ctx context.Context, req *api.ListRequest) (*api
 		}
 		res.Sandboxes = append(res.Sandboxes, record.API(owner))
 	}
-	return res, nil
+	if req.PendingHolds {
+		err = holds{g}.markPending(ctx, records, res.Sandboxes)
+	}
+	return res, err
 }
 
 // listPage returns one page of a listing that is in order of id.

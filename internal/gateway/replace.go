@@ -54,9 +54,12 @@ func (r replacement) source(ctx context.Context) (source, error) {
 	case asked.ToReplay && r.mustHaveEnded(old):
 		return source{}, invalid("sandbox %s has a network, a service or a forwarded port, so its calls must not run twice; recover it without a replay", old.ID)
 	case old.Paused() && old.OnHold:
-		return source{}, (&api.Failure{Kind: api.Unavailable, Message: "sandbox " + old.ID + " is paused with a hold, and waits for an explicit resume", OnHold: true}).Err()
+		return source{}, errHeld(old.ID)
 	case owner.State == ledger.Dead && old.Failed == nil && r.mustHaveEnded(old):
 		_, err := g.hostOf(old, owner)
+		return source{}, err
+	}
+	if err := r.checkNotHeld(ctx, old, owner); err != nil {
 		return source{}, err
 	}
 	w := wish{parent: old.Parent, source: old.ID, packs: ownPacks(old.Root), needs: old.Needs, host: r.req.Host}
@@ -69,6 +72,27 @@ func (r replacement) source(ctx context.Context) (source, error) {
 		}
 	}
 	return source{old, old.Spec, old.Labels, w}, nil
+}
+
+// checkNotHeld fails if a hold has yet to pause old. Below level 5 it goes by a host that answers at once, as a recovery is for one that does not.
+func (r replacement) checkNotHeld(ctx context.Context, old *ledger.Sandbox, owner ledger.Status) error {
+	recorded := ledger.Holds{Ledger: r.gateway.ledger}.Recorded()
+	if old.Paused() || !recorded && (owner.State != ledger.Live || isLate(r.gateway.members, owner)) {
+		return nil
+	}
+	if !recorded {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(ctx, slowAnswer)
+		defer cancel()
+	}
+	held, err := holds{r.gateway}.pending(ctx, []*ledger.Sandbox{old})
+	switch {
+	case held[old.ID]:
+		return errHeld(old.ID)
+	case recorded:
+		return err
+	}
+	return nil
 }
 
 func hasSuccessor(g *Gateway, host ledger.Status) bool {

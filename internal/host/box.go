@@ -33,8 +33,8 @@ type box struct {
 
 	// live is nil unless the sandbox is here. It is written under lock.
 	live atomic.Pointer[instance]
-	// hold is set while the host owes the sandbox a pause that nobody waits for. It outlasts a rollback.
-	hold atomic.Pointer[pendingHold]
+	// hold is the pause that the host owes the sandbox, and that nobody waits for. It outlasts a rollback.
+	hold owedPause
 	// record is the latest that this host has seen, or nil. Guarded by lock.
 	record *ledger.Sandbox
 	// leftLog is guarded by lock too.

@@ -43,8 +43,8 @@ type pause struct {
 	hold bool
 	// alone says that no other pause is competing for the last of the host's room.
 	alone bool
-	// carriesOut, if set, is the hold that it is for. It leaves alone the sandboxes that no longer have that.
-	carriesOut *pendingHold
+	// carriesOut says that it is for holds that have been accepted. It leaves alone the sandboxes that no longer have one.
+	carriesOut bool
 	// awaitsStore is told of a group that has only so many bytes left to wait for.
 	awaitsStore func(bytes int64)
 	// lives has the times to live whose end it is for, if any.
@@ -56,10 +56,13 @@ func (h *Host) Pause(ctx context.Context, req *api.HostBatch) (*api.HostOutcomes
 	how := pause{key: req.Key, labels: req.Labels, hold: req.Hold, displaces: req.Displaces, lives: req.Lives}
 	var outcomes []*api.Outcome
 	if req.Detached {
-		if err := h.mayUseRecords(ctx); err != nil {
+		err := h.mayUseRecords(ctx)
+		if err == nil {
+			outcomes, req.Ids, err = holds{h}.begin(ctx, req.Ids, holdCall{req.Key, req.Labels})
+		}
+		if err != nil {
 			return nil, err
 		}
-		outcomes, req.Ids = holds{h}.begin(req.Ids, how)
 	} else {
 		outcomes, req.Ids = holds{h}.follow(ctx, req.Ids)
 	}
@@ -176,9 +179,6 @@ func (h *Host) pauseLocked(ctx context.Context, boxes []*box, how pause) ([]*api
 	saves := map[*box]*stopped{}
 	added, writing := make(chan *stopped), newWindow(func() bool { return up.IsQuick() && h.scratch.HasRoomToStage() })
 	for _, b := range boxes {
-		if how.carriesOut != nil && b.hold.Load() != how.carriesOut {
-			continue
-		}
 		if b.record == nil || !b.record.PausedBy(how.key) { // else it has been resumed since
 			s := &stopped{box: b}
 			saves[b] = s
@@ -266,6 +266,11 @@ func (h *Host) stopAndAddLocked(ctx context.Context, s *stopped, up *save.Upload
 	b := s.box
 	if in := b.live.Load(); in != nil && in.Err() != nil {
 		h.failLocked(b, in.Err())
+	}
+	if how.carriesOut {
+		if err := (holds{h}).reviewLocked(b); err != nil {
+			return err
+		}
 	}
 	if how.lives != nil || b.record != nil && b.record.Declines(ledger.Pausing, "", how.labels) != nil { // gateways renew and label without the host
 		if err := h.rereadLocked(b); err != nil {

@@ -69,22 +69,28 @@ func (s *stopped) asPaused(up *save.Upload, how pause) func(*ledger.Sandbox) (le
 		if err := cmp.Or(how.checkDue(next), next.Declines(ledger.Pausing, how.key, how.labels)); err != nil {
 			return ledger.Commit{}, err
 		}
+		// A drain, say, may have come before the holds' own turn.
+		calls := slices.DeleteFunc(s.box.hold.beginCommit(), func(call holdCall) bool { return !call.appliesTo(next) })
+		if how.carriesOut && len(calls) == 0 {
+			return ledger.Commit{}, errCalledOff
+		}
 		if s.capture != nil { // else it never started, so its saved state is all that it has
 			setSaved(next, "", s.saved.Root, s.capture.Needs)
 			next.OpenFileBytes, next.Saved.Untried = s.capture.OpenFileBytes, s.capture.Trial.Untried()
 		}
-		if hold := s.box.hold.Load(); hold != nil && hold.appliesTo(next) { // a drain, say, has come before the hold's own turn
-			next.NotePause(hold.key)
-			next.Pause(how.key, false, true)
-		} else {
-			next.Pause(how.key, how.displaces, how.hold)
+		key := how.key
+		for _, call := range calls {
+			next.NotePause(call.key)
+			key = cmp.Or(how.key, call.key)
 		}
+		next.Pause(key, how.displaces && len(calls) == 0, how.hold || len(calls) > 0)
 		return ledger.Commit{Upload: up.ID()}, nil
 	}
 }
 
 // finishPauseLocked ends a sandbox whose commit has landed, and lets any other run on.
 func (h *Host) finishPauseLocked(s *stopped) {
+	defer s.box.hold.endCommit(s.err == nil)
 	switch {
 	case s.capture == nil:
 	case s.err != nil:
@@ -92,7 +98,6 @@ func (h *Host) finishPauseLocked(s *stopped) {
 	default:
 		s.capture.Release()
 		h.endLocked(s.box)
-		s.box.hold.Store(nil)
 		h.governor.Paused()
 	}
 }

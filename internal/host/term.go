@@ -244,5 +244,8 @@ func (h *Host) ListRunning(ctx context.Context, _ *api.Empty) (*api.HostBatch, e
 	for _, in := range h.instances() {
 		res.Ids = append(res.Ids, in.began.ID)
 	}
+	for id := range (holds{h}).pending(res.Ids) {
+		res.Held = append(res.Held, id)
+	}
 	return res, h.mayAnswer(ctx)
 }

@@ -174,6 +174,7 @@ func (j *Janitor) Run(parent context.Context) error {
 	ifFirst("expiry", expiryInterval, 0, j.expire)
 	ifFirst("snapshots' expiry", expiryInterval, 0, j.expireSnapshots)
 	ifFirst("runs", expiryInterval, 0, j.tendRuns())
+	ifFirst("holds", tidyInterval, restFactor, sweepHolds(j))
 	ifFirst("tidying", tidyInterval, 0, (&tidier{ledger: j.ledger, clock: j.clock}).step)
 	tasks.Go(func() {
 		j.awaitListed(ctx)

@@ -4,10 +4,8 @@ import (
 	"context"
 	"errors"
 	"log/slog"
-	"slices"
+	"sync"
 	"time"
-
-	"golang.org/x/sync/errgroup"
 
 	"github.com/forkyard/forkyard/api"
 	"github.com/forkyard/forkyard/api/apiconnect"
@@ -17,78 +15,134 @@ import (
 const (
 	// A lapsed run is paused again after as long as it has been lapsed, up to longestRunRest. A worker may have outlived its trainer.
 	longestRunRest = time.Hour
-	pausedTogether = 128
+	// runsAtOnce is how many runs are listed at a time, and how many are removed. Any number wait for their hosts.
+	runsAtOnce = 4
 )
 
-// A lapse is a run as it has been since its lease was first seen to be over.
-type lapse struct{ since, next time.Time }
+// runs pauses the runs whose leases have lapsed, and later removes them. None waits for another's saves.
+// Meanwhile none of their sandboxes expires (ledger/expiry.go).
+type runs struct {
+	*Janitor
+	listing, removing chan struct{}
+	errands           map[runStage]*errand
+}
 
-// tendRuns returns the task that pauses the runs whose leases have lapsed, and later removes them.
+// A runStage is a run in one lapse, or at its end. A removal rewrites the run, so it has no revision.
+type runStage struct {
+	name string
+	rev  int64
+}
+
+// An errand is the work on one stage.
+type errand struct {
+	since, next time.Time
+	// These are nil unless a round is under way.
+	done chan error
+	stop context.CancelFunc
+}
+
 func (j *Janitor) tendRuns() func(context.Context) error {
-	type version struct {
-		name string
-		rev  int64
-	}
-	var lapses map[version]lapse
-	return func(ctx context.Context) error {
-		runs, err := j.ledger.Runs(ctx)
-		if err != nil || j.ledger.Space.Crowded() { // then a renewal may have been refused
-			return err
-		}
-		before := lapses
-		lapses = map[version]lapse{}
-		for _, run := range runs {
-			if run.Over(j.clock) {
-				slog.Info("janitor: removing a run whose lease has expired", "run", run.Name)
-				if failure := j.ledger.RemoveRun(ctx, run); !errors.Is(failure, ledger.ErrConflict) {
-					err = errors.Join(err, failure)
-				}
-			} else if run.Lapsed(j.clock) {
-				l, known := before[version{run.Name, run.Rev}]
-				if !known {
-					slog.Info("janitor: pausing a run whose lease has expired", "run", run.Name)
-					l.since = time.Now()
-				}
-				if time.Now().After(l.next) {
-					err = errors.Join(err, j.pauseRun(ctx, run))
-					l.next = time.Now().Add(min(time.Since(l.since), longestRunRest))
-				}
-				lapses[version{run.Name, run.Rev}] = l
-			}
-		}
+	return (&runs{Janitor: j, listing: make(chan struct{}, runsAtOnce), removing: make(chan struct{}, runsAtOnce)}).step
+}
+
+// step begins the rounds that are due, and stops those of runs that have been renewed. It returns the errors of those that have ended.
+func (r *runs) step(ctx context.Context) error {
+	all, err := r.ledger.Runs(ctx)
+	if err != nil || r.ledger.Space.Crowded() { // then a renewal may have been refused
 		return err
+	}
+	before := r.errands
+	r.errands = map[runStage]*errand{}
+	for _, run := range all {
+		stage, verb, round := runStage{run.Name, run.Rev}, "pausing", r.pause
+		if run.Over(r.clock) {
+			stage.rev, verb, round = 0, "removing", r.remove
+		} else if !run.Lapsed(r.clock) {
+			continue
+		}
+		e := before[stage]
+		delete(before, stage)
+		if e == nil {
+			slog.Info("janitor: "+verb+" a run whose lease has expired", "run", run.Name)
+			e = &errand{since: time.Now()}
+		}
+		r.errands[stage] = e
+		err = errors.Join(err, e.advance(ctx, func(ctx context.Context) error { return round(ctx, run) }))
+	}
+	for _, e := range before {
+		if e.stop != nil {
+			e.stop()
+		}
+	}
+	return err
+}
+
+// advance returns the error of a round that has ended, and begins the next if that is due. After an error it is at once.
+func (e *errand) advance(ctx context.Context, round func(context.Context) error) (err error) {
+	select {
+	case err = <-e.done:
+		e.stop()
+		e.done, e.stop = nil, nil
+		if err == nil {
+			e.next = time.Now().Add(min(time.Since(e.since), longestRunRest))
+		}
+	default:
+	}
+	if e.done == nil && !time.Now().Before(e.next) {
+		done := make(chan error, 1)
+		ctx, e.stop = context.WithCancel(ctx)
+		e.done = done
+		go func() { done <- round(ctx) }()
+	}
+	return err
+}
+
+func inTurn(ctx context.Context, turns chan struct{}, do func() error) error {
+	select {
+	case turns <- struct{}{}:
+		defer func() { <-turns }()
+		return do()
+	case <-ctx.Done():
+		return ctx.Err()
 	}
 }
 
-// pauseRun stops if the run is renewed meanwhile. It displaces the sandboxes, so that a trainer that was only slow need not resume them.
-func (j *Janitor) pauseRun(ctx context.Context, run ledger.Run) error {
-	for page := ""; ; {
-		records, next, err := j.ledger.ListSandboxes(ctx, run.Labels(), page, ledger.MaxPage)
-		if err != nil {
-			return err
+func (r *runs) remove(ctx context.Context, run ledger.Run) error {
+	if err := inTurn(ctx, r.removing, func() error { return r.ledger.RemoveRun(ctx, run) }); !errors.Is(err, ledger.ErrConflict) {
+		return err
+	}
+	return nil
+}
+
+// pause gives each host all its sandboxes at once. It displaces them, so that a trainer that was only slow need not resume them.
+func (r *runs) pause(ctx context.Context, run ledger.Run) error {
+	var running map[ledger.IncarnationID][]string
+	err := inTurn(ctx, r.listing, func() (err error) {
+		running, err = run.Running(ctx, r.ledger)
+		return err
+	})
+	var calls sync.WaitGroup
+	for host, ids := range running {
+		calls.Go(func() {
+			ctx, cancel := context.WithCancel(ctx)
+			defer cancel()
+			go r.cancelIfSilent(ctx, host, cancel)
+			_, _ = askHost(ctx, r.Janitor, host, "pauses", apiconnect.HostClient.Pause, &api.HostBatch{Ids: ids, Displaces: true}, longestRunRest) // it is asked again
+		})
+	}
+	calls.Wait()
+	return err
+}
+
+func (r *runs) cancelIfSilent(ctx context.Context, host ledger.IncarnationID, cancel func()) {
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-time.After(hostTimeout):
 		}
-		now, err := j.ledger.Runs(ctx)
-		if !slices.ContainsFunc(now, func(r ledger.Run) bool { return r.Name == run.Name && r.Rev == run.Rev }) {
-			return err
-		}
-		running := map[ledger.IncarnationID][]string{}
-		for _, s := range records {
-			if !s.Paused() && s.Failed == nil {
-				running[s.Incarnation] = append(running[s.Incarnation], s.ID)
-			}
-		}
-		var calls errgroup.Group
-		calls.SetLimit(hostsAtOnce)
-		for host, ids := range running {
-			calls.Go(func() error {
-				for ids := range slices.Chunk(ids, pausedTogether) {
-					_, _ = askHost(ctx, j, host, "pauses", apiconnect.HostClient.Pause, &api.HostBatch{Ids: ids, Displaces: true}, pauseTimeout) // it is asked again
-				}
-				return nil
-			})
-		}
-		if page, err = next, calls.Wait(); page == "" {
-			return err
+		if status, _ := r.members.Get(host); status.State != ledger.Live {
+			cancel()
 		}
 	}
 }

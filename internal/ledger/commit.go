@@ -56,8 +56,8 @@ type Commit struct {
 	Put    []Record
 	Delete []Record
 
-	// fork, if set, is the rest of a fork that replaces one of the records.
-	fork *change
+	// also, if set, has more guards and writes, such as the rest of a fork that replaces one of the records.
+	also *change
 }
 
 // Commit applies c, and then brings the Rev of the records in c.Put up to date.
@@ -164,11 +164,11 @@ func (c *Commit) change() (*change, error) {
 			return nil, err
 		}
 	}
-	if c.fork != nil {
-		for i, guard := range c.fork.guards {
-			ch.require(guard, c.fork.refusals[i])
+	if c.also != nil {
+		for i, guard := range c.also.guards {
+			ch.require(guard, c.also.refusals[i])
 		}
-		ch.write(c.fork)
+		ch.write(c.also)
 	}
 	return ch, nil
 }
@@ -316,7 +316,14 @@ func (l *Ledger) Destroy(ctx context.Context, ids []string) ([]*Sandbox, error) 
 	return l.destroyIf(ctx, ids, func(*Sandbox) bool { return true })
 }
 
-func (l *Ledger) destroyIf(ctx context.Context, ids []string, doomed func(*Sandbox) bool) (tombstones []*Sandbox, failure error) {
+func (l *Ledger) destroyIf(ctx context.Context, ids []string, doomed func(*Sandbox) bool) ([]*Sandbox, error) {
+	return destroyUnlessHeldSince(ctx, l, Orders{}, ids, doomed)
+}
+
+var errHeldSince = errors.New("a hold may have named the sandbox meanwhile")
+
+// destroyUnlessHeldSince passes over the sandboxes that a hold may have named since orders was read.
+func destroyUnlessHeldSince(ctx context.Context, l *Ledger, orders Orders, ids []string, doomed func(*Sandbox) bool) (tombstones []*Sandbox, failure error) {
 	for len(ids) > 0 {
 		records, err := l.GetSandboxes(ctx, ids)
 		if err != nil {
@@ -332,17 +339,18 @@ func (l *Ledger) destroyIf(ctx context.Context, ids []string, doomed func(*Sandb
 		for _, s := range records {
 			switch {
 			case s.Paused() || fenced[s.Incarnation]:
-				commits, subjects = append(commits, Commit{Delete: []Record{s}}), append(subjects, s)
+				commits, subjects = append(commits, Commit{Delete: []Record{s}, also: orders.unchanged(s, errHeldSince)}), append(subjects, s)
 			case s.Destroyed:
 				tombstones = append(tombstones, s)
 			default:
 				s.Destroyed = true
-				commits, subjects = append(commits, Commit{Put: []Record{s}}), append(subjects, s)
+				commits, subjects = append(commits, Commit{Put: []Record{s}, also: orders.unchanged(s, errHeldSince)}), append(subjects, s)
 			}
 		}
 		ids = nil
 		for i, err := range l.CommitEach(ctx, commits) {
 			switch {
+			case errors.Is(err, errHeldSince):
 			case errors.Is(err, ErrConflict):
 				ids = append(ids, subjects[i].ID)
 			case err != nil:

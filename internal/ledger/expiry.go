@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/forkyard/forkyard/api"
 	"github.com/forkyard/forkyard/internal/ledger/kv"
 )
 
@@ -14,6 +15,7 @@ import (
 //   - A renewal is one write by a gateway, which waits for no host and no store. A life counts only while some gateway can write.
 //   - A sandbox that is running ends only once its host agrees, which does not count the time for which it kept the owner waiting.
 //   - One that is not running has no such witness. It lapses, and is removed a day later unless it is renewed or resumed.
+//   - One that is held, or in a run whose lease has lapsed, has no owner who could renew it. It lapses again for as long as that lasts.
 
 // LapsedLife is for how long a sandbox that is not running outlives its time to live.
 const LapsedLife = 24 * time.Hour
@@ -40,8 +42,7 @@ func (l *Ledger) Expire(ctx context.Context, clock Clock, judge func([]*Sandbox)
 			}
 			return isOver(clock, s.renewedRev, s.life(), s.Expires)
 		}
-		var running, ended []*Sandbox
-		var lapses []Commit
+		var running, ended, lapsing []*Sandbox
 		for _, s := range records {
 			switch {
 			case !overdue(s):
@@ -51,17 +52,43 @@ func (l *Ledger) Expire(ctx context.Context, clock Clock, judge func([]*Sandbox)
 			case s.lapsed:
 				ended = append(ended, s)
 			default:
-				s.Expires, s.lapsed, s.Starting = now.Add(LapsedLife), true, false
-				lapses = append(lapses, Commit{Put: []Record{s}})
+				lapsing = append(lapsing, s)
 			}
 		}
 		if len(running) > 0 {
 			ended = append(ended, judge(running)...)
 		}
-		return errors.Join(l.destroyUnchanged(ctx, ended), unlessConflict(slices.DeleteFunc(l.CommitEach(ctx, lapses), func(err error) bool {
+		kept, err := destroyUnlessKept(ctx, l, clock, ended)
+		var lapses []Commit
+		for _, s := range slices.Concat(lapsing, kept) {
+			s.Expires, s.lapsed, s.Starting = now.Add(LapsedLife), true, false
+			lapses = append(lapses, Commit{Put: []Record{s}})
+		}
+		return errors.Join(err, unlessConflict(slices.DeleteFunc(l.CommitEach(ctx, lapses), func(err error) bool {
 			return errors.Is(err, ErrFull) // it stays as it is until there is room
 		})))
 	})
+}
+
+// destroyUnlessKept returns those of records that are held, or in a lapsed run, and destroys the others.
+func destroyUnlessKept(ctx context.Context, l *Ledger, clock Clock, records []*Sandbox) (kept []*Sandbox, err error) {
+	lapsed, err := lapsedRuns(ctx, l, clock, records)
+	if err != nil {
+		return nil, err
+	}
+	orders, err := Holds{l}.Read(ctx, records)
+	if err != nil {
+		return nil, err
+	}
+	var doomed []*Sandbox
+	for _, s := range records {
+		if lapsed[s.Labels[api.LabelRun]] || orders.Held(s) {
+			kept = append(kept, s)
+		} else {
+			doomed = append(doomed, s)
+		}
+	}
+	return kept, l.destroyUnchanged(ctx, doomed, orders)
 }
 
 // ExpireSnapshots deletes those whose time is up.
@@ -90,13 +117,13 @@ func isOver(clock Clock, rev int64, life time.Duration, end time.Time) bool {
 // Life returns the revision at which the life began that Expire has given to its judge, and its length.
 func (s *Sandbox) Life() (rev int64, length time.Duration) { return s.renewedRev, s.life() }
 
-// destroyUnchanged passes over a sandbox that has been written since it was read. It is judged again in the next round.
-func (l *Ledger) destroyUnchanged(ctx context.Context, records []*Sandbox) error {
+// destroyUnchanged passes over a sandbox that has been written since it was read, or held since orders was. It is judged again in the next round.
+func (l *Ledger) destroyUnchanged(ctx context.Context, records []*Sandbox, orders Orders) error {
 	ids, revs := make([]string, len(records)), map[string]int64{}
 	for i, s := range records {
 		ids[i], revs[s.ID] = s.ID, s.Rev
 	}
-	_, err := l.destroyIf(ctx, ids, func(s *Sandbox) bool { return s.Rev == revs[s.ID] })
+	_, err := destroyUnlessHeldSince(ctx, l, orders, ids, func(s *Sandbox) bool { return s.Rev == revs[s.ID] })
 	return err
 }
 

@@ -54,6 +54,12 @@ const (
 	turnPrefix = "fy/turn/" // + the hash of a name: who is doing that work
 	runPrefix  = "fy/run/"  // + the hash of a name: its lease
 
+	// Holds and the resumes that end them, from level 5 on (holds.go).
+	orderPrefix        = "fy/hold/"
+	labelOrderPrefix   = orderPrefix + "l" // + the hash of a call's labels
+	sandboxOrderPrefix = orderPrefix + "s" // + id
+	labelOrdersKey     = "fy/held"         // put with any hold by label
+
 	// BackupPrefix starts the key of each running backup's collection lock. Package etcdcopy puts it with a lease of etcd's,
 	// so that it ends with that process.
 	BackupPrefix = "fy/backup/"

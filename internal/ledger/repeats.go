@@ -35,11 +35,15 @@ func (s *Sandbox) NoteResume(key string) { s.replaceKey("resume", &s.ResumeKey, 
 func (s *Sandbox) NoteRollback(key string) { s.replaceKey("rollback", &s.LastKey, key) }
 
 // NoteIdleCall remembers the key of a pause that has found s paused, or of a resume that has found it live.
+// Such a resume also ends the extra day of one that has run out its time to live in a lapsed run.
 func (s *Sandbox) NoteIdleCall(key string) {
 	if s.Paused() {
 		s.remember("pause", key)
-	} else {
-		s.remember("resume", key)
+		return
+	}
+	s.remember("resume", key)
+	if s.lapsed {
+		s.RestartTTL()
 	}
 }
 

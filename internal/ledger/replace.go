@@ -21,8 +21,15 @@ func (f *fork) replace(ctx context.Context, l *Ledger, old *Sandbox) error {
 	if err != nil {
 		return err
 	}
+	orders, err := Holds{l}.Read(ctx, []*Sandbox{old})
+	if err != nil {
+		return err
+	}
+	if orders.Held(old) {
+		return &ConflictError{old} // the caller looks again, and finds the hold
+	}
 	doomed := *old
-	c := Commit{fork: f.publish(f.withFreeKey().with(f.parts[0]))}
+	c := Commit{also: f.publish(f.withFreeKey().with(f.parts[0]).with(*orders.unchanged(old, &ConflictError{old})))}
 	if old.Paused() || fenced[old.Incarnation] {
 		c.Delete = []Record{&doomed}
 	} else {

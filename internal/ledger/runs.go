@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"google.golang.org/protobuf/types/known/timestamppb"
@@ -51,6 +52,45 @@ func (l *Ledger) Runs(ctx context.Context) ([]Run, error) {
 		return nil, err
 	}
 	return decodeAll(reply.Pairs, decodeRun)
+}
+
+// Running returns the ids of r's sandboxes that are on hosts, or none if r has been renewed by the end of the listing.
+func (r Run) Running(ctx context.Context, l *Ledger) (map[IncarnationID][]string, error) {
+	running := map[IncarnationID][]string{}
+	for page := ""; ; {
+		records, next, err := l.ListSandboxes(ctx, r.Labels(), page, MaxPage)
+		if err != nil {
+			return nil, err
+		}
+		for _, s := range records {
+			if !s.Paused() && s.Failed == nil {
+				running[s.Incarnation] = append(running[s.Incarnation], s.ID)
+			}
+		}
+		if page = next; page == "" {
+			break
+		}
+	}
+	if now, err := l.conn.readOne(ctx, kv.Get(runKey(r.Name)).Keys()); err != nil || now.One().Rev != r.Rev {
+		return nil, err
+	}
+	return running, nil
+}
+
+// lapsedRuns returns the names of those of records' runs whose leases may be over. A clock takes a moment to be sure of that.
+func lapsedRuns(ctx context.Context, l *Ledger, clock Clock, records []*Sandbox) (map[string]bool, error) {
+	var names []string
+	for _, s := range records {
+		if name := s.Labels[api.LabelRun]; name != "" {
+			names = append(names, suffix(runKey(name), runPrefix, 0))
+		}
+	}
+	runs, err := getAll(ctx, l, runPrefix, slices.Compact(slices.Sorted(slices.Values(names))), decodeRun)
+	lapsed := map[string]bool{}
+	for _, r := range runs {
+		lapsed[r.Name] = r.record.LeaseNs == 0 || !clock.Now().Before(decodeTime(r.record.Renewed).Add(time.Duration(r.record.LeaseNs)))
+	}
+	return lapsed, err
 }
 
 // RenewRun begins or renews a caller's lease. The run lasts as long as any of its trainers has asked, so a caller can shorten only
@@ -150,7 +190,7 @@ func (l *Ledger) RemoveRun(ctx context.Context, r Run) error {
 		if r.Rev, err = l.conn.apply(ctx, new(change).swapRun(r.Name, r.Rev, &recordpb.Run{Name: r.Name, Ending: true})); err != nil {
 			return err
 		}
-		if err := errors.Join(l.destroyUnchanged(ctx, sandboxes), unlessConflict(l.deleteSnapshots(ctx, snapshots))); err != nil {
+		if err := errors.Join(l.destroyUnchanged(ctx, sandboxes, Orders{}), unlessConflict(l.deleteSnapshots(ctx, snapshots))); err != nil {
 			return err
 		}
 	}

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/forkyard/forkyard/internal/ledger/internal/recordpb"
 	"github.com/forkyard/forkyard/internal/ledger/kv"
 )
 
@@ -16,6 +17,8 @@ type Selection struct {
 	l      *Ledger
 	once   string
 	labels map[string]string
+	// order is set for a hold or a resume (holds.go).
+	order *recordpb.Order
 }
 
 // Select returns the selection of the call of that kind and key. Without labels it has every sandbox.
@@ -23,11 +26,14 @@ func (l *Ledger) Select(kind, key string, labels map[string]string) Selection {
 	if len(labels) == 0 {
 		return Selection{l: l}
 	}
-	return Selection{l, Once(kind+" by label", strings.Join(labelHashes(labels), ""), key), labels}
+	return Selection{l: l, once: Once(kind+" by label", strings.Join(labelHashes(labels), ""), key), labels: labels}
 }
 
 // Close spends the call's key, unless another try has.
 func (c Selection) Close(ctx context.Context) error {
+	if needed, err := c.closeWithOrder(ctx); needed || err != nil {
+		return err
+	}
 	if err := c.l.Keys.Spend(ctx, c.once, nil); !errors.Is(err, ErrRepeated) {
 		return err
 	}
@@ -36,13 +42,24 @@ func (c Selection) Close(ctx context.Context) error {
 
 // Keep returns those of records that are in the selection. They must have been read before it is called.
 func (c Selection) Keep(ctx context.Context, records []*Sandbox) ([]*Sandbox, error) {
-	records = slices.DeleteFunc(slices.Clone(records), func(s *Sandbox) bool { return !matches(s.Labels, c.labels) })
-	if len(records) == 0 {
+	if records = c.matching(records); len(records) == 0 {
 		return nil, nil
 	}
 	spent, err := c.l.Keys.readSpent(ctx, c.once)
 	if err != nil || spent.Rev == 0 {
 		return records, err
+	}
+	return c.hadLabelsAt(ctx, records, spent.Rev)
+}
+
+func (c Selection) matching(records []*Sandbox) []*Sandbox {
+	return slices.DeleteFunc(slices.Clone(records), func(s *Sandbox) bool { return !matches(s.Labels, c.labels) })
+}
+
+// hadLabelsAt returns those of records that have had the labels ever since rev.
+func (c Selection) hadLabelsAt(ctx context.Context, records []*Sandbox, rev int64) ([]*Sandbox, error) {
+	if records = c.matching(records); len(records) == 0 {
+		return nil, nil
 	}
 	entries := map[*Sandbox][]string{}
 	for name, value := range c.labels {
@@ -57,7 +74,7 @@ func (c Selection) Keep(ctx context.Context, records []*Sandbox) ([]*Sandbox, er
 	}
 	keys := slices.Concat(slices.Collect(maps.Values(entries))...)
 	slices.Sort(keys)
-	newer, err := c.l.madeAfter(ctx, slices.Compact(keys), spent.Rev)
+	newer, err := c.l.madeAfter(ctx, slices.Compact(keys), rev)
 	return slices.DeleteFunc(records, func(s *Sandbox) bool {
 		return slices.ContainsFunc(entries[s], func(key string) bool { return newer[key] })
 	}), err

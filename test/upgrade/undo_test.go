@@ -46,6 +46,8 @@ until [ $(ls / | grep -c ^filled) = 2 ]; do sleep 0.01; done`)
 	check(t, children[1].Park(ctx))
 	sh(t, children[1], "true")
 	check(t, children[2].PauseAndHold(ctx))
+	_, err = c.Hold(ctx, client.Batch{Labels: map[string]string{"kept": "nothing"}})
+	check(t, err)
 	_, err = c.Pause(ctx, client.Batch{Sandboxes: append(children[:2], box)})
 	check(t, err)
 }

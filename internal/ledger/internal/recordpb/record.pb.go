@@ -921,6 +921,78 @@ func (x *Run) GetEnding() bool {
 	return false
 }
 
+// Order is a hold that may have sandboxes left to pause, or a resume that ends such holds. It is stored from level 5 on.
+type Order struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Resumes bool                   `protobuf:"varint,1,opt,name=resumes,proto3" json:"resumes,omitempty"`
+	// A hold's idempotency key.
+	Key string `protobuf:"bytes,2,opt,name=key,proto3" json:"key,omitempty"`
+	// Those that the call has named.
+	Labels map[string]string `protobuf:"bytes,3,rep,name=labels,proto3" json:"labels,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	// The revision of the order by label that it stands for, if any.
+	Since         int64 `protobuf:"varint,4,opt,name=since,proto3" json:"since,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Order) Reset() {
+	*x = Order{}
+	mi := &file_internal_ledger_internal_recordpb_record_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Order) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Order) ProtoMessage() {}
+
+func (x *Order) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_ledger_internal_recordpb_record_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Order.ProtoReflect.Descriptor instead.
+func (*Order) Descriptor() ([]byte, []int) {
+	return file_internal_ledger_internal_recordpb_record_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *Order) GetResumes() bool {
+	if x != nil {
+		return x.Resumes
+	}
+	return false
+}
+
+func (x *Order) GetKey() string {
+	if x != nil {
+		return x.Key
+	}
+	return ""
+}
+
+func (x *Order) GetLabels() map[string]string {
+	if x != nil {
+		return x.Labels
+	}
+	return nil
+}
+
+func (x *Order) GetSince() int64 {
+	if x != nil {
+		return x.Since
+	}
+	return 0
+}
+
 type Member struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Name    string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -939,7 +1011,7 @@ type Member struct {
 
 func (x *Member) Reset() {
 	*x = Member{}
-	mi := &file_internal_ledger_internal_recordpb_record_proto_msgTypes[8]
+	mi := &file_internal_ledger_internal_recordpb_record_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -951,7 +1023,7 @@ func (x *Member) String() string {
 func (*Member) ProtoMessage() {}
 
 func (x *Member) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_internal_recordpb_record_proto_msgTypes[8]
+	mi := &file_internal_ledger_internal_recordpb_record_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -964,7 +1036,7 @@ func (x *Member) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Member.ProtoReflect.Descriptor instead.
 func (*Member) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_internal_recordpb_record_proto_rawDescGZIP(), []int{8}
+	return file_internal_ledger_internal_recordpb_record_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Member) GetName() string {
@@ -1042,7 +1114,7 @@ type Lane struct {
 
 func (x *Lane) Reset() {
 	*x = Lane{}
-	mi := &file_internal_ledger_internal_recordpb_record_proto_msgTypes[9]
+	mi := &file_internal_ledger_internal_recordpb_record_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1054,7 +1126,7 @@ func (x *Lane) String() string {
 func (*Lane) ProtoMessage() {}
 
 func (x *Lane) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_internal_recordpb_record_proto_msgTypes[9]
+	mi := &file_internal_ledger_internal_recordpb_record_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1067,7 +1139,7 @@ func (x *Lane) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lane.ProtoReflect.Descriptor instead.
 func (*Lane) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_internal_recordpb_record_proto_rawDescGZIP(), []int{9}
+	return file_internal_ledger_internal_recordpb_record_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Lane) GetBatch() uint64 {
@@ -1101,7 +1173,7 @@ type Mark struct {
 
 func (x *Mark) Reset() {
 	*x = Mark{}
-	mi := &file_internal_ledger_internal_recordpb_record_proto_msgTypes[10]
+	mi := &file_internal_ledger_internal_recordpb_record_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1113,7 +1185,7 @@ func (x *Mark) String() string {
 func (*Mark) ProtoMessage() {}
 
 func (x *Mark) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_internal_recordpb_record_proto_msgTypes[10]
+	mi := &file_internal_ledger_internal_recordpb_record_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1126,7 +1198,7 @@ func (x *Mark) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Mark.ProtoReflect.Descriptor instead.
 func (*Mark) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_internal_recordpb_record_proto_rawDescGZIP(), []int{10}
+	return file_internal_ledger_internal_recordpb_record_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Mark) GetCount() uint64 {
@@ -1155,7 +1227,7 @@ type Reservation struct {
 
 func (x *Reservation) Reset() {
 	*x = Reservation{}
-	mi := &file_internal_ledger_internal_recordpb_record_proto_msgTypes[11]
+	mi := &file_internal_ledger_internal_recordpb_record_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1167,7 +1239,7 @@ func (x *Reservation) String() string {
 func (*Reservation) ProtoMessage() {}
 
 func (x *Reservation) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_internal_recordpb_record_proto_msgTypes[11]
+	mi := &file_internal_ledger_internal_recordpb_record_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1180,7 +1252,7 @@ func (x *Reservation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reservation.ProtoReflect.Descriptor instead.
 func (*Reservation) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_internal_recordpb_record_proto_rawDescGZIP(), []int{11}
+	return file_internal_ledger_internal_recordpb_record_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Reservation) GetUnsaved() uint64 {
@@ -1215,7 +1287,7 @@ type Usage struct {
 
 func (x *Usage) Reset() {
 	*x = Usage{}
-	mi := &file_internal_ledger_internal_recordpb_record_proto_msgTypes[12]
+	mi := &file_internal_ledger_internal_recordpb_record_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1227,7 +1299,7 @@ func (x *Usage) String() string {
 func (*Usage) ProtoMessage() {}
 
 func (x *Usage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_internal_recordpb_record_proto_msgTypes[12]
+	mi := &file_internal_ledger_internal_recordpb_record_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1240,7 +1312,7 @@ func (x *Usage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Usage.ProtoReflect.Descriptor instead.
 func (*Usage) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_internal_recordpb_record_proto_rawDescGZIP(), []int{12}
+	return file_internal_ledger_internal_recordpb_record_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Usage) GetStored() uint64 {
@@ -1356,7 +1428,15 @@ const file_internal_ledger_internal_recordpb_record_proto_rawDesc = "" +
 	"\arenewed\x18\x02 \x01(\x03R\arenewed\x12\x19\n" +
 	"\blease_ns\x18\x03 \x01(\x03R\aleaseNs\x12\x17\n" +
 	"\akeep_ns\x18\x04 \x01(\x03R\x06keepNs\x12\x16\n" +
-	"\x06ending\x18\x05 \x01(\bR\x06ending\"\xd3\x01\n" +
+	"\x06ending\x18\x05 \x01(\bR\x06ending\"\xc3\x01\n" +
+	"\x05Order\x12\x18\n" +
+	"\aresumes\x18\x01 \x01(\bR\aresumes\x12\x10\n" +
+	"\x03key\x18\x02 \x01(\tR\x03key\x12=\n" +
+	"\x06labels\x18\x03 \x03(\v2%.forkyard.ledger.v1.Order.LabelsEntryR\x06labels\x12\x14\n" +
+	"\x05since\x18\x04 \x01(\x03R\x05since\x1a9\n" +
+	"\vLabelsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xd3\x01\n" +
 	"\x06Member\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04role\x18\x02 \x01(\tR\x04role\x12\x18\n" +
@@ -1397,7 +1477,7 @@ func file_internal_ledger_internal_recordpb_record_proto_rawDescGZIP() []byte {
 	return file_internal_ledger_internal_recordpb_record_proto_rawDescData
 }
 
-var file_internal_ledger_internal_recordpb_record_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
+var file_internal_ledger_internal_recordpb_record_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
 var file_internal_ledger_internal_recordpb_record_proto_goTypes = []any{
 	(*Root)(nil),        // 0: forkyard.ledger.v1.Root
 	(*Sandbox)(nil),     // 1: forkyard.ledger.v1.Sandbox
@@ -1407,36 +1487,39 @@ var file_internal_ledger_internal_recordpb_record_proto_goTypes = []any{
 	(*Family)(nil),      // 5: forkyard.ledger.v1.Family
 	(*Pending)(nil),     // 6: forkyard.ledger.v1.Pending
 	(*Run)(nil),         // 7: forkyard.ledger.v1.Run
-	(*Member)(nil),      // 8: forkyard.ledger.v1.Member
-	(*Lane)(nil),        // 9: forkyard.ledger.v1.Lane
-	(*Mark)(nil),        // 10: forkyard.ledger.v1.Mark
-	(*Reservation)(nil), // 11: forkyard.ledger.v1.Reservation
-	(*Usage)(nil),       // 12: forkyard.ledger.v1.Usage
-	nil,                 // 13: forkyard.ledger.v1.Sandbox.LabelsEntry
-	nil,                 // 14: forkyard.ledger.v1.Snapshot.LabelsEntry
-	nil,                 // 15: forkyard.ledger.v1.Usage.CountedEntry
-	(*api.Spec)(nil),    // 16: forkyard.v1.Spec
-	(*api.Failure)(nil), // 17: forkyard.v1.Failure
-	(*api.Saved)(nil),   // 18: forkyard.v1.Saved
+	(*Order)(nil),       // 8: forkyard.ledger.v1.Order
+	(*Member)(nil),      // 9: forkyard.ledger.v1.Member
+	(*Lane)(nil),        // 10: forkyard.ledger.v1.Lane
+	(*Mark)(nil),        // 11: forkyard.ledger.v1.Mark
+	(*Reservation)(nil), // 12: forkyard.ledger.v1.Reservation
+	(*Usage)(nil),       // 13: forkyard.ledger.v1.Usage
+	nil,                 // 14: forkyard.ledger.v1.Sandbox.LabelsEntry
+	nil,                 // 15: forkyard.ledger.v1.Snapshot.LabelsEntry
+	nil,                 // 16: forkyard.ledger.v1.Order.LabelsEntry
+	nil,                 // 17: forkyard.ledger.v1.Usage.CountedEntry
+	(*api.Spec)(nil),    // 18: forkyard.v1.Spec
+	(*api.Failure)(nil), // 19: forkyard.v1.Failure
+	(*api.Saved)(nil),   // 20: forkyard.v1.Saved
 }
 var file_internal_ledger_internal_recordpb_record_proto_depIdxs = []int32{
 	0,  // 0: forkyard.ledger.v1.Sandbox.root:type_name -> forkyard.ledger.v1.Root
-	16, // 1: forkyard.ledger.v1.Sandbox.spec:type_name -> forkyard.v1.Spec
-	13, // 2: forkyard.ledger.v1.Sandbox.labels:type_name -> forkyard.ledger.v1.Sandbox.LabelsEntry
-	17, // 3: forkyard.ledger.v1.Sandbox.failed:type_name -> forkyard.v1.Failure
-	18, // 4: forkyard.ledger.v1.Sandbox.saved:type_name -> forkyard.v1.Saved
+	18, // 1: forkyard.ledger.v1.Sandbox.spec:type_name -> forkyard.v1.Spec
+	14, // 2: forkyard.ledger.v1.Sandbox.labels:type_name -> forkyard.ledger.v1.Sandbox.LabelsEntry
+	19, // 3: forkyard.ledger.v1.Sandbox.failed:type_name -> forkyard.v1.Failure
+	20, // 4: forkyard.ledger.v1.Sandbox.saved:type_name -> forkyard.v1.Saved
 	0,  // 5: forkyard.ledger.v1.Sibling.root:type_name -> forkyard.ledger.v1.Root
-	18, // 6: forkyard.ledger.v1.Sibling.saved:type_name -> forkyard.v1.Saved
+	20, // 6: forkyard.ledger.v1.Sibling.saved:type_name -> forkyard.v1.Saved
 	0,  // 7: forkyard.ledger.v1.Snapshot.root:type_name -> forkyard.ledger.v1.Root
-	16, // 8: forkyard.ledger.v1.Snapshot.spec:type_name -> forkyard.v1.Spec
-	14, // 9: forkyard.ledger.v1.Snapshot.labels:type_name -> forkyard.ledger.v1.Snapshot.LabelsEntry
+	18, // 8: forkyard.ledger.v1.Snapshot.spec:type_name -> forkyard.v1.Spec
+	15, // 9: forkyard.ledger.v1.Snapshot.labels:type_name -> forkyard.ledger.v1.Snapshot.LabelsEntry
 	0,  // 10: forkyard.ledger.v1.Pending.root:type_name -> forkyard.ledger.v1.Root
-	15, // 11: forkyard.ledger.v1.Usage.counted:type_name -> forkyard.ledger.v1.Usage.CountedEntry
-	12, // [12:12] is the sub-list for method output_type
-	12, // [12:12] is the sub-list for method input_type
-	12, // [12:12] is the sub-list for extension type_name
-	12, // [12:12] is the sub-list for extension extendee
-	0,  // [0:12] is the sub-list for field type_name
+	16, // 11: forkyard.ledger.v1.Order.labels:type_name -> forkyard.ledger.v1.Order.LabelsEntry
+	17, // 12: forkyard.ledger.v1.Usage.counted:type_name -> forkyard.ledger.v1.Usage.CountedEntry
+	13, // [13:13] is the sub-list for method output_type
+	13, // [13:13] is the sub-list for method input_type
+	13, // [13:13] is the sub-list for extension type_name
+	13, // [13:13] is the sub-list for extension extendee
+	0,  // [0:13] is the sub-list for field type_name
 }
 
 func init() { file_internal_ledger_internal_recordpb_record_proto_init() }
@@ -1450,7 +1533,7 @@ func file_internal_ledger_internal_recordpb_record_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_ledger_internal_recordpb_record_proto_rawDesc), len(file_internal_ledger_internal_recordpb_record_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   16,
+			NumMessages:   18,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

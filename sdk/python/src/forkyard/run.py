@@ -11,7 +11,7 @@ import threading
 from typing import TYPE_CHECKING
 
 from ._transport import Transport, new_key
-from ._wire import duration, present
+from ._wire import Message, duration, present
 from .errors import ForkyardError, Invalid
 
 if TYPE_CHECKING:
@@ -72,11 +72,16 @@ class AsyncRun:
         self._renewal["last"] = await transport.call("Yard/RenewRun", self._renewal | changes | {"key": new_key()})
 
     async def _was_paused(self) -> bool:
-        """A sandbox that its host has put aside, unasked, does not count."""
-        async for box in self._client._list("Sandboxes", self.labels):
-            if box["state"] == "PAUSED" and not box.get("displaced"):
-                return True
-        return False
+        """A sandbox that a `hold` has yet to pause counts. One that its host has put aside, unasked, does not."""
+        request: Message = {"labels": self.labels, "pendingHolds": True}
+        while True:
+            answer = await self._client._transport.call("Yard/ListSandboxes", request)
+            for box in answer.get("sandboxes", ()):
+                if box.get("onHold") or (box["state"] == "PAUSED" and not box.get("displaced")):
+                    return True
+            if not (page := answer.get("nextPage")):
+                return False
+            request = request | {"page": page}
 
     async def _renew(self) -> None:
         """Has its own thread and connections, as a training step may block the trainer's event loop for long."""
