@@ -104,7 +104,7 @@ func (w *archiveWriter) flush() error {
 func (s *Sandbox) ReadArchive(ctx context.Context, path string, w io.Writer) error {
 	req := s.pathRequest(path)
 	out := tap{to: w}
-	err := s.client.retry(ctx, func(func()) error {
+	err := s.retry(ctx, func(ctx context.Context, _ func()) error {
 		if out.offset > 0 {
 			return api.Errorf(api.Interrupted, "the read of %s was cut; read it again", path)
 		}
@@ -117,7 +117,6 @@ func (s *Sandbox) ReadArchive(ctx context.Context, path string, w io.Writer) err
 			return out.write(res.Data)
 		})
 	})
-	s.noteLoss(err)
 	s.noteRead("ReadArchive "+path, checksum{}, err, nil) // it has the files' times
 	return api.OlderRelease(err)
 }

@@ -2,6 +2,7 @@ package client
 
 import (
 	"bytes"
+	"cmp"
 	"hash/crc32"
 	"regexp"
 )
@@ -29,15 +30,22 @@ func (c *checksum) add(p []byte) {
 // longestLine is where a line is cut, to be searched in pieces.
 const longestLine = 1 << 20
 
+// WithReplayIgnoring applies to a command's output, and to a read, up to these sizes. A search is far slower than either.
+const longestSearchedOutput, longestSearchedRead = 16 << 20, 4 << 20
+
 // sums has the checksum of an output so far, and that of its whole lines without what is ignored.
 type sums struct {
 	exact, lines checksum
 	ignored      *regexp.Regexp
-	line         []byte
+	// most is the length beyond which nothing is ignored. Zero is that of an output.
+	most uint64
+	line []byte
 }
 
 func (s *sums) add(p []byte) {
-	s.exact.add(p)
+	if s.exact.add(p); s.exact.length > cmp.Or(s.most, longestSearchedOutput) {
+		s.ignored = nil
+	}
 	for s.ignored != nil && len(p) > 0 {
 		part, _, ends := bytes.Cut(p[:min(len(p), longestLine-len(s.line))], []byte{'\n'})
 		if s.line, p = append(s.line, part...), p[len(part):]; ends || len(s.line) == longestLine {

@@ -201,15 +201,13 @@ func tarDirectory(directory string, send func([]byte) bool) error {
 // so it is for a sandbox that has come back with its files alone.
 func (s *Sandbox) Up(ctx context.Context) error {
 	req := &api.UpRequest{Target: s.Target(), Save: true}
-	err := s.client.retry(ctx, func(func()) error {
+	return s.retry(ctx, func(ctx context.Context, _ func()) error {
 		stream, err := s.client.Compose.Up(ctx, req)
 		if err != nil {
 			return err
 		}
 		return receive(stream, func(*api.Empty) error { return nil })
 	})
-	s.noteLoss(err)
-	return err
 }
 
 // Containers says how each container's main command is doing.

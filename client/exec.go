@@ -71,9 +71,9 @@ func (s *Sandbox) execAs(ctx context.Context, req *api.ExecRequest, id string, o
 		if target.Container != "" { // for a replay
 			asked.Target = &api.Target{Key: ownKey, Container: target.Container}
 		}
-		ctx, call = s.history.begin(ctx, asked, target, nil)
+		call = s.history.begin(asked, target, nil)
 	}
-	return s.follow(ctx, target, target.Key, out, req, call, func(stdout, stderr uint64, started *api.Started) (*execStream, error) {
+	return s.follow(ctx, target, target.Key, out, req, call, func(ctx context.Context, stdout, stderr uint64, started *api.Started) (*execStream, error) {
 		try := proto.CloneOf(req)
 		try.Target, try.StdoutOffset, try.StderrOffset, try.Begun = target, stdout, stderr, started != nil
 		try.CheckKey = req.CheckKey || ownKey != "" && !s.client.uncheckedKeys
@@ -106,7 +106,7 @@ func (s *Sandbox) attach(ctx context.Context, command string, out Output, fromNo
 
 func (s *Sandbox) attachStrictly(ctx context.Context, command string, out Output, fromNow bool) (*Result, error) {
 	target := s.Target()
-	return s.follow(ctx, target, command, out, &api.ExecRequest{}, nil, func(stdout, stderr uint64, started *api.Started) (*execStream, error) {
+	return s.follow(ctx, target, command, out, &api.ExecRequest{}, nil, func(ctx context.Context, stdout, stderr uint64, started *api.Started) (*execStream, error) {
 		return s.client.Guest.Attach(ctx, &api.AttachRequest{
 			Target: target, Command: command, StdoutOffset: stdout, StderrOffset: stderr,
 			FromNow: fromNow && started == nil, Begun: started != nil, Cut: started.GetCut(),
@@ -136,7 +136,7 @@ func (t *tap) write(p []byte) (err error) {
 
 // follow is given the request that starts the command with its place in the history, or an empty one and nil.
 func (s *Sandbox) follow(ctx context.Context, target *api.Target, command string, out Output, req *api.ExecRequest, call *pastCall,
-	open func(stdout, stderr uint64, started *api.Started) (*execStream, error),
+	open func(ctx context.Context, stdout, stderr uint64, started *api.Started) (*execStream, error),
 ) (*Result, error) {
 	result, stdout, stderr := &Result{}, tap{to: out.Stdout}, tap{to: out.Stderr}
 	stdout.sum.ignored, stderr.sum.ignored = s.client.replayIgnores, s.client.replayIgnores
@@ -153,9 +153,9 @@ func (s *Sandbox) follow(ctx context.Context, target *api.Target, command string
 		}
 		return t.write(p)
 	}
-	err := s.client.retry(ctx, func(progressed func()) error {
+	err := s.retry(ctx, func(ctx context.Context, progressed func()) error {
 		tries++
-		stream, err := open(stdout.offset, stderr.offset, started)
+		stream, err := open(ctx, stdout.offset, stderr.offset, started)
 		if err != nil {
 			return err
 		}
@@ -204,7 +204,6 @@ func (s *Sandbox) follow(ctx context.Context, target *api.Target, command string
 		}
 		return err
 	})
-	s.noteLoss(err)
 	if failure := api.FailureOf(err); cutByFault && failure.GetKind() == api.LimitExceeded {
 		failure.Kind, failure.Message = api.Interrupted, failure.Message+", and a fault kept this caller from that"
 		err = failure.Err()
@@ -234,6 +233,7 @@ func (s *Sandbox) follow(ctx context.Context, target *api.Target, command string
 	}
 	end := seen(false)
 	end.code, end.stdout, end.stderr = result.Exit.Code, stdout.sum.final(), stderr.sum.final()
+	end.ran = time.Duration(result.Exit.GetTiming().GetRunUs()) * time.Microsecond
 	return result, s.history.end(call, &end, err)
 }
 

@@ -33,8 +33,8 @@ func (s *Sandbox) DownloadResult(ctx context.Context, path string, w io.Writer) 
 func (s *Sandbox) download(ctx context.Context, path string, w io.Writer, accept bool) error {
 	target, out, checksum := s.Target(), tap{to: w}, uint32(0)
 	name, raw := api.SplitPath(path)
-	out.sum.ignored = s.client.replayIgnores
-	err := s.client.retry(ctx, func(progressed func()) error {
+	out.sum = sums{ignored: s.client.replayIgnores, most: longestSearchedRead}
+	err := s.retry(ctx, func(ctx context.Context, progressed func()) error {
 		stream, err := s.client.Guest.ReadFile(ctx, &api.ReadFileRequest{
 			Target: target, Path: name, RawPath: raw, Offset: out.offset, Received: out.offset, Checksum: checksum, AcceptInterrupted: accept,
 		})
@@ -48,16 +48,12 @@ func (s *Sandbox) download(ctx context.Context, path string, w io.Writer, accept
 			s.observe(res.Generation)
 			target.Generation = max(target.Generation, res.Generation)
 			checksum = res.Checksum
-			if out.offset+uint64(len(res.Data)) > longestSearchedRead {
-				out.sum.ignored = nil
-			}
 			if s.history != nil {
 				out.sum.add(res.Data)
 			}
 			return out.write(res.Data)
 		})
 	})
-	s.noteLoss(err)
 	s.noteRead("ReadFile "+path, out.sum.final(), err, func(ctx context.Context, s *Sandbox) error { return s.download(ctx, path, io.Discard, accept) })
 	return err
 }

@@ -16,7 +16,7 @@ import (
 )
 
 // A handle remembers its calls since its sandbox's last save, for Recover. Hosts number the calls that change a sandbox, and save
-// the count. So a save that the handle did not ask for is no obstacle, and a gap shows a call from elsewhere. See journal/recover.md.
+// the count, so a save that the handle did not ask for is no obstacle. See journal/recover.md.
 
 // A handle forgets its oldest calls beyond these.
 const mostCalls, mostCallBytes = 4096, 16 << 20
@@ -48,8 +48,7 @@ type pastCall struct {
 	answered bool
 	failure  api.Failure_Kind
 	// lost says that it ended as SandboxLost, which no caller can accept.
-	lost   bool
-	cancel context.CancelFunc
+	lost bool
 }
 
 func (c *pastCall) String() string {
@@ -70,6 +69,11 @@ func (c *pastCall) String() string {
 // hasChosenKey reports whether its caller chose its key, so that it may be a repeat of a command from long before.
 func (c *pastCall) hasChosenKey() bool { return c.send == nil && c.req.GetTarget().GetKey() != "" }
 
+// isUncounted reports whether it has changed the sandbox with no number, as below level 4. Input need not change anything.
+func (c *pastCall) isUncounted() bool {
+	return c.answered && c.failure == 0 && c.number == 0 && c.first == 0 && c.command() == ""
+}
+
 // command is the one that it is addressed to, if any.
 func (c *pastCall) command() string {
 	if req, ok := c.req.(interface{ GetCommand() string }); ok {
@@ -88,6 +92,7 @@ type progress struct {
 	// These are of one that has ended. trusted says that it was not interrupted.
 	ended, trusted bool
 	code           int32
+	ran            time.Duration
 	// These are of one that has not. givenUp says that its caller was waiting for the end, so that its output does not tell how far it had got.
 	givenUp     bool
 	from, until time.Time
@@ -114,12 +119,48 @@ type history struct {
 	lastCall, recoveryBegan uint64
 	// The other two are numbers of that generation.
 	generation, latest, forgotten uint64
+	// knowsCount says that the handle has learnt how far the sandbox's numbers had got.
+	knowsCount bool
 	// exposed says that the handle has connected to a port.
 	exposed bool
 	// heir is the id of the sandbox that has replaced this one.
 	heir string
 	// replacing says that there may be one.
 	replacing bool
+	// open has what ends each call that is under way.
+	open map[*context.CancelFunc]bool
+}
+
+// opening returns a context for one call, which ends when the sandbox is replaced. Call done when the call has ended.
+func (h *history) opening(ctx context.Context) (_ context.Context, done func()) {
+	if h == nil {
+		return ctx, func() {}
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if h.heir != "" {
+		cancel()
+	}
+	if h.open == nil {
+		h.open = map[*context.CancelFunc]bool{}
+	}
+	h.open[&cancel] = true
+	return ctx, func() {
+		cancel()
+		h.mu.Lock()
+		defer h.mu.Unlock()
+		delete(h.open, &cancel)
+	}
+}
+
+// noteCount is for a fork, a recovery, a rollback or a pause that this very handle has made.
+func (h *history) noteCount() {
+	if h != nil {
+		h.mu.Lock()
+		defer h.mu.Unlock()
+		h.knowsCount = true
+	}
 }
 
 func (h *history) tick() uint64 {
@@ -133,17 +174,16 @@ func (h *history) enter(generation uint64) {
 	}
 }
 
-// begin takes req for its own. The context that it returns ends when the sandbox is replaced. A nil history remembers nothing.
-func (h *history) begin(ctx context.Context, req change, target *api.Target, send resender) (context.Context, *pastCall) {
+// begin takes req for its own. A nil history remembers nothing.
+func (h *history) begin(req change, target *api.Target, send resender) *pastCall {
 	if h == nil {
-		return ctx, nil
+		return nil
 	}
 	c := &pastCall{req: req, send: send, key: target.Key, bytes: proto.Size(req), generation: target.Generation}
-	ctx, c.cancel = context.WithCancel(ctx)
 	if h.add(c) > allowance {
 		h.surplus.add(h, c)
 	}
-	return ctx, c
+	return c
 }
 
 // add returns about how much memory the history then takes.
@@ -151,7 +191,6 @@ func (h *history) add(c *pastCall) int {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	if h.heir != "" {
-		c.cancel()
 		return 0
 	}
 	h.enter(c.generation)
@@ -221,7 +260,7 @@ func (h *history) noteAnswer(c *pastCall, generation, number, first uint64) {
 	c.generation, c.number, c.first = generation, cmp.Or(c.number, number), cmp.Or(c.first, first)
 	h.enter(generation)
 	if generation == h.generation {
-		h.latest = max(h.latest, c.number)
+		h.latest, h.knowsCount = max(h.latest, c.number), h.knowsCount || c.number != 0
 	}
 }
 
@@ -242,7 +281,6 @@ func (h *history) end(c *pastCall, seen *progress, err error) error {
 		err, seen = api.Errorf(api.SandboxLost, "the sandbox has been recovered as %s, which Recover returns", cmp.Or(h.heir, "another")), nil
 	}
 	if c != nil {
-		c.cancel()
 		c.ended, c.answered = h.tick(), !isFault(err) && !h.recent[c.key].givenUp
 		c.lost = api.KindOf(err) == api.SandboxLost
 		if c.answered && c.number == 0 {
@@ -269,6 +307,7 @@ func (h *history) saving() (saved func()) {
 	return func() {
 		h.mu.Lock()
 		defer h.mu.Unlock()
+		h.knowsCount = true
 		for len(h.calls) > 0 && h.calls[0].ended != 0 && h.calls[0].ended < began {
 			h.dropOldest()
 		}
@@ -306,145 +345,11 @@ func (h *history) replace(fork func(exposed bool) (heir string, err error)) erro
 	heir, err := fork(exposed)
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	h.heir, h.replacing = heir, false
+	h.heir, h.replacing = heir, api.KindOf(err) == api.Unavailable
 	if err == nil {
-		for _, c := range h.calls {
-			c.cancel()
+		for cancel := range h.open {
+			(*cancel)()
 		}
 	}
 	return err
-}
-
-// losses are what a saved state lacks.
-type losses struct {
-	calls []LostCall
-	// replay has the calls to make again, in their order, and seen what to wait for between them.
-	replay []pastCall
-	seen   []progress
-	// obstacle says why a replay could not give the same state, if it could not.
-	obstacle string
-}
-
-func (l *losses) addUnknown(what string) {
-	l.calls, l.obstacle = append(l.calls, LostCall{what, true}), cmp.Or(l.obstacle, "it has lost "+what)
-}
-
-// left returns the keys of the calls that their callers will repeat, and an obstacle if one of them is in doubt.
-//
-// A caller that has gone on to another change has accepted a call. A read, a call during the recovery, and input that got no
-// answer leave that open, as they may come from another goroutine or from the call itself.
-func (h *history) left(calls []*pastCall, answered func(*pastCall) bool) (left map[string]bool, obstacle string) {
-	var lastAnswered, wentOn uint64
-	for _, c := range calls {
-		if answered(c) {
-			lastAnswered = c.began
-		}
-		if c.began < h.recoveryBegan && (answered(c) || c.command() == "") {
-			wentOn = c.began
-		}
-	}
-	left = map[string]bool{}
-	for _, c := range calls {
-		acceptedBefore := wentOn
-		if c.lost {
-			acceptedBefore = lastAnswered
-		}
-		if answered(c) || c.ended != 0 && c.ended < acceptedBefore {
-			continue
-		}
-		left[c.key] = true
-		if !c.lost && c.ended != 0 && c.ended < h.lastCall {
-			obstacle = "it is not known whether the caller has gone on from this call or repeats it: " + c.String()
-		}
-	}
-	return left, obstacle
-}
-
-// lossesOf compares the history with a state that has the calls of that generation up to the number saved, and those commands.
-func (h *history) lossesOf(generation, saved uint64, running ...*api.CommandInfo) (found losses) {
-	h.mu.Lock()
-	defer h.mu.Unlock()
-	h.enter(generation)
-	calls := slices.DeleteFunc(slices.Clone(h.calls), func(c *pastCall) bool { return c.generation != 0 && c.generation != generation })
-	trusted := map[string]bool{}
-	for _, p := range h.seen {
-		trusted[p.command] = trusted[p.command] || p.trusted && p.generation == generation
-	}
-	answered := func(c *pastCall) bool { return c.answered || trusted[c.key] }
-	var savedBegan uint64
-	for _, c := range calls {
-		if c.number != 0 && c.number <= saved || !c.hasChosenKey() && c.first != 0 && c.first <= saved {
-			savedBegan = c.began
-		}
-	}
-	left, doubt := h.left(calls, answered)
-	found.obstacle = doubt
-	place := func(c *pastCall) uint64 { return cmp.Or(2*c.number, 2*c.after+1) }
-	slices.SortStableFunc(calls, func(a, b *pastCall) int { return cmp.Compare(place(a), place(b)) })
-
-	highest, accounted := saved, saved
-	for _, c := range calls {
-		isLeft, number := left[c.key] || left[c.command()], cmp.Or(c.number, c.first)
-		switch {
-		case number != 0 && number <= saved || c.number == 0 && c.ended != 0 && c.ended < savedBegan:
-			if isLeft {
-				found.obstacle = "the saved state has begun a call that got no answer: " + c.String()
-			}
-			continue
-		case c.failure != 0 && c.after < saved:
-			continue
-		case c.failure == 0:
-			highest, accounted = max(highest, c.number), accounted+1
-			if c.number == 0 && (c.after < saved || !isLeft && (!answered(c) || c.hasChosenKey())) {
-				found.obstacle = "it is not known whether the saved state lacks this call: " + c.String()
-			}
-		}
-		found.calls = append(found.calls, LostCall{c.String(), answered(c)})
-		if !isLeft {
-			found.replay = append(found.replay, *c)
-		}
-	}
-	h.addWaits(&found, running, left, generation, savedBegan)
-	h.addReads(&found, generation, savedBegan)
-	slices.SortFunc(found.seen, func(a, b progress) int { return cmp.Compare(a.at, b.at) })
-	if h.forgotten > saved {
-		found.addUnknown("earlier calls, which were too many or too large to remember")
-	} else if highest > accounted {
-		found.addUnknown(fmt.Sprint(highest-accounted, " calls or connections that this handle did not make"))
-	}
-	return found
-}
-
-// addWaits adds what callers have seen of the commands that are running or will be replayed. The saved state is from after savedBegan.
-func (h *history) addWaits(found *losses, running []*api.CommandInfo, left map[string]bool, generation, savedBegan uint64) {
-	present, calls := map[string]bool{}, map[string]*pastCall{}
-	for _, c := range running {
-		present[c.Command] = !left[c.Command]
-	}
-	for _, c := range found.replay {
-		present[c.key] = true
-	}
-	for _, c := range slices.Backward(h.calls) {
-		calls[c.key] = c
-	}
-	all := slices.Clone(h.seen)
-	for _, p := range h.recent {
-		p.givenUp = false // no call has overtaken it
-		if p.whole {
-			all = append(all, p)
-		}
-	}
-	for _, p := range all {
-		name := p.command
-		if c := calls[p.command]; c != nil {
-			name, p.from = c.String(), c.start
-		}
-		switch {
-		case !present[p.command] || p.generation != 0 && p.generation != generation || !p.ended && p.at < savedBegan:
-		case p.ended || p.whole && !p.givenUp:
-			found.seen = append(found.seen, p)
-		default:
-			found.obstacle = "it is not known how far this command had got when its caller went on: " + name
-		}
-	}
 }

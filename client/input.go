@@ -155,6 +155,6 @@ const inputHeldUp = "its input was held up on the way"
 // wasStarved tells the host of input that was on its way while a command ended for want of it, which interrupts that.
 func (s *Sandbox) wasStarved(ctx context.Context, command string, held time.Duration) bool {
 	req := &api.InputRequest{Target: s.Target(), Command: command, HeldUs: held.Microseconds()}
-	_, err := Call(ctx, s.client, s.client.Guest.Input, req)
+	_, err := sandboxCall(ctx, s, s.client.Guest.Input, req)
 	return err != nil && api.KindOf(err) != api.NotFound // in doubt it was
 }

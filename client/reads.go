@@ -15,9 +15,6 @@ import (
 // mostReads is how many a handle remembers.
 const mostReads = 1024
 
-// longestSearchedRead is the size up to which WithReplayIgnoring applies to a read. A search is far slower than a download.
-const longestSearchedRead = 4 << 20
-
 // A pastRead is what a caller has learnt of a path.
 type pastRead struct {
 	name, container string

@@ -21,7 +21,8 @@ func diverged(format string, args ...any) error {
 // host dies. It saves up to 64 KiB a handle, and 256 MiB. Turn it on in a server that makes calls for others. See journal/recover.md.
 func WithoutRecovery() Option { return func(c *Client) { c.withoutRecovery = true } }
 
-// A LostCall is a call that changed a sandbox, or may have, and that its last acknowledged state lacks.
+// A LostCall is a call that changed a sandbox, or may have, and that its last acknowledged state lacks. It may also stand for what the handle
+// cannot list.
 type LostCall struct {
 	Description string
 	// Answered is false if it was still open, was cancelled or met a fault.
@@ -37,24 +38,32 @@ type Recovery struct {
 	Queue time.Duration
 }
 
-// recovery is a handle's one recovery, which all callers share.
+const defaultQueue = time.Minute
+
+// recovery is a handle's one recovery, which all callers share, and which goes on if their contexts end.
 type recovery struct {
 	mu sync.Mutex
-	// key lets a later call find what one that was given up has made.
-	key    string
-	heir   *Sandbox
-	digest string
+	// done is closed when the latest try has ended. Until then the fields from key on belong to that try.
+	done chan struct{}
+	// replays says that it was asked for a replay, and claimed that a caller has been given the heir.
+	replays, claimed bool
+
+	// key lets a later try find what one that was given up has made.
+	key   string
+	heir  *Sandbox
+	saved *api.Saved
 	// harmedSave is the digest of the state that a recovery has given this sandbox, if that has a harmed background job.
 	harmedSave string
-	// These are set once its heir has answered.
-	lost     *losses
-	replayed bool
+	// compared says that an heir has told what its state has. Until then lost says that this is not known.
+	lost     losses
+	compared bool
 	failure  error
 }
 
 // Recover returns a new sandbox with this one's last acknowledged state, and destroys this one, live or lost. The new one has another id,
 // so it waits for no lease, unless this one has a network, a service or a forwarded port. It also returns the handle's calls that the
-// state lacks. The handle's open commands and writes then fail with api.SandboxLost, and another Recover gives the same sandbox.
+// state lacks, and an entry for whatever else it may lack. The handle's open calls then fail with api.SandboxLost, and another Recover
+// gives the same sandbox. If ctx ends, the recovery goes on for the next call to find, or for Destroy to remove.
 // The keys of commands that had ended before the save stay behind, so a repeat in the new sandbox runs again.
 // A save with a harmed background job is not replayed, and going back to it once more is api.Invalid, unless the sandbox is lost.
 //
@@ -63,55 +72,135 @@ func (s *Sandbox) Recover(ctx context.Context, how Recovery) (*Sandbox, []LostCa
 	if s.history == nil {
 		return nil, nil, api.Errorf(api.Invalid, "a client with WithoutRecovery recovers nothing")
 	}
-	how.Queue = cmp.Or(how.Queue, time.Minute)
+	how.Queue = cmp.Or(how.Queue, defaultQueue)
 	r := &s.recovery
-	r.mu.Lock()
+	r.begin(context.WithoutCancel(ctx), s, how)
+	if err := r.lockSettled(ctx); err != nil {
+		return nil, nil, err
+	}
 	defer r.mu.Unlock()
-	if err := r.replace(ctx, s, how); err != nil {
-		return r.heir, nil, err
+	if r.heir == nil {
+		return nil, nil, r.failure
 	}
-	if how.Replay && !r.replayed {
-		r.replayed, r.failure = true, r.replay(ctx, how)
+	r.claimed = true
+	switch {
+	case !how.Replay:
+		return r.heir, r.lost.calls, nil
+	case !r.replays:
+		return r.heir, r.lost.calls, api.Errorf(api.Invalid, "sandbox %s has been recovered without a replay", s.ID)
 	}
-	if how.Replay {
-		return r.heir, r.lost.calls, r.failure
-	}
-	return r.heir, r.lost.calls, nil
+	return r.heir, r.lost.calls, r.failure
 }
 
-// replace does nothing that it has done before.
-func (r *recovery) replace(ctx context.Context, old *Sandbox, how Recovery) error {
+// begin starts a try, unless one is under way or has got far enough to stand.
+func (r *recovery) begin(ctx context.Context, old *Sandbox, how Recovery) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.done != nil && (!isClosed(r.done) || r.compared || r.claimed) {
+		return
+	}
+	done := make(chan struct{})
+	r.done, r.replays = done, how.Replay
+	go func() {
+		defer close(done)
+		r.failure = r.run(ctx, old, how)
+	}()
+}
+
+// lockSettled takes mu once no try is under way.
+func (r *recovery) lockSettled(ctx context.Context) error {
+	for {
+		r.mu.Lock()
+		done := r.done
+		if done == nil || isClosed(done) {
+			return nil
+		}
+		r.mu.Unlock()
+		select {
+		case <-done:
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+}
+
+// unclaimed returns the heir, if there is one and no caller has been given it.
+func (r *recovery) unclaimed(ctx context.Context) (*Sandbox, error) {
+	if err := r.lockSettled(ctx); err != nil {
+		return nil, err
+	}
+	defer r.mu.Unlock()
+	if r.claimed {
+		return nil, nil
+	}
+	return r.heir, nil
+}
+
+// mostTries is how many new sandboxes a recovery begins in, if each meets a fault.
+const mostTries = 3
+
+func (r *recovery) run(ctx context.Context, old *Sandbox, how Recovery) error {
 	if r.heir == nil {
 		if err := r.checkWorthwhile(ctx, old); err != nil {
 			return err
 		}
-		if err := old.history.replace(func(exposed bool) (string, error) { return r.fork(ctx, old, how, exposed) }); err != nil {
+		if err := r.replace(ctx, old, how); err != nil {
 			return err
 		}
-		if !how.Replay {
-			r.replayed, r.failure = true, api.Errorf(api.Invalid, "sandbox %s has been recovered without a replay", old.ID)
+	}
+	r.lost = old.history.lossesOf(old.Generation(), savedState{})
+	for try := 1; ; try++ {
+		err := r.catchUp(ctx, old, how)
+		if !isFault(err) || errors.Is(err, ErrDiverged) || api.KindOf(err) == api.Unavailable || try == mostTries {
+			return err
+		}
+		next := &r.heir.recovery
+		if next.replace(ctx, r.heir, how) != nil {
+			return err
+		}
+		r.heir = next.heir
+		if next.saved.GetDigest() != r.saved.GetDigest() { // it was saved in the midst of the replay
+			return err
 		}
 	}
-	if r.lost != nil {
-		return nil
+}
+
+// catchUp finds out what the heir lacks, and replays that if asked.
+func (r *recovery) catchUp(ctx context.Context, old *Sandbox, how Recovery) error {
+	if !r.compared {
+		if err := r.compare(ctx, old); err != nil {
+			return err
+		}
 	}
-	listing, err := Call(ctx, old.client, old.client.Guest.ListCommands, r.heir.Target())
+	switch {
+	case !how.Replay:
+		return nil
+	case r.lost.obstacle != "":
+		return diverged("the sandbox cannot be replayed: %s", r.lost.obstacle)
+	}
+	return replay(ctx, r.heir, &r.lost, how.Queue)
+}
+
+func (r *recovery) compare(ctx context.Context, old *Sandbox) error {
+	listing, err := guestCall(ctx, r.heir, old.client.Guest.ListCommands, r.heir.Target())
 	if err != nil {
 		return err
 	}
-	var saved uint64
-	if listing.StartedFrom.GetSandbox() == old.ID {
-		saved = listing.StartedFrom.Count
+	origin := listing.StartedFrom
+	// The heir may have been paused already.
+	state := savedState{counted: origin.GetSandbox() != r.heir.ID, harmed: origin.GetHarmed()}
+	if origin.GetSandbox() == old.ID {
+		state.count, state.filesOnly = origin.Count, r.saved.GetFilesOnly()
 	}
-	r.lost = new(old.history.lossesOf(old.Generation(), saved, listing.Commands...))
-	if listing.StartedFrom.GetSandbox() == r.heir.ID { // it has been paused already
-		r.lost.obstacle = "it is not known which calls the saved state has"
+	for _, c := range listing.Commands { // a host of 0.3.0 says only what is running by now
+		state.running = append(state.running, c.Command)
 	}
-	if listing.StartedFrom.GetHarmed() {
-		next := &r.heir.recovery
-		next.mu.Lock()
-		defer next.mu.Unlock()
-		r.lost.obstacle, next.harmedSave = "its last save has a harmed background job", r.digest
+	if state.harmed {
+		r.heir.recovery.harmedSave = r.saved.GetDigest()
+	}
+	r.lost, r.compared = old.history.lossesOf(old.Generation(), state), true
+	if r.lost.lacksProcesses {
+		old.client.warn(r.heir.ID, "it has the last saved files of sandbox "+old.ID+", and none of its processes")
 	}
 	return nil
 }
@@ -129,37 +218,20 @@ func (r *recovery) checkWorthwhile(ctx context.Context, old *Sandbox) error {
 	return err
 }
 
-func (r *recovery) fork(ctx context.Context, old *Sandbox, how Recovery, exposed bool) (string, error) {
+// replace makes the heir.
+func (r *recovery) replace(ctx context.Context, old *Sandbox, how Recovery) error {
 	r.key = cmp.Or(r.key, NewKey())
-	replaced := &api.Replaced{Sandbox: old.ID, Generation: old.Generation(), Forwarded: exposed, ToReplay: how.Replay}
-	res, err := Call(ctx, old.client, old.client.Yard.Fork,
-		&api.ForkRequest{Key: r.key, Source: &api.ForkRequest_Replaces{Replaces: replaced}, Queue: duration(how.Queue)})
-	if err != nil {
-		return "", err
-	}
-	info := res.Sandboxes[0]
-	r.heir, r.digest = old.client.Sandbox(info.Id), info.Saved.GetDigest()
-	r.heir.adopt(info.Generation, info.Host)
-	return info.Id, nil
-}
-
-// mostReplays is how often a replay begins, each time in another sandbox, if it meets faults.
-const mostReplays = 3
-
-func (r *recovery) replay(ctx context.Context, how Recovery) error {
-	if r.lost.obstacle != "" {
-		return diverged("the sandbox cannot be replayed: %s", r.lost.obstacle)
-	}
-	for try := 1; ; try++ {
-		err := replay(ctx, r.heir, r.lost, how.Queue)
-		if !isFault(err) || errors.Is(err, ErrDiverged) || api.KindOf(err) == api.Unavailable || try == mostReplays {
-			return err
+	return old.history.replace(func(exposed bool) (string, error) {
+		replaced := &api.Replaced{Sandbox: old.ID, Generation: old.Generation(), Forwarded: exposed, ToReplay: how.Replay}
+		res, err := Call(ctx, old.client, old.client.Yard.Fork,
+			&api.ForkRequest{Key: r.key, Source: &api.ForkRequest_Replaces{Replaces: replaced}, Queue: duration(how.Queue)})
+		if err != nil {
+			return "", err
 		}
-		next := &r.heir.recovery
-		failure := next.replace(ctx, r.heir, how)
-		r.heir = cmp.Or(next.heir, r.heir)
-		if failure != nil || next.digest != r.digest { // or it was saved in the midst of the replay
-			return err
-		}
-	}
+		info := res.Sandboxes[0]
+		r.heir, r.saved = old.client.Sandbox(info.Id), info.Saved
+		r.heir.adopt(info.Generation, info.Host)
+		r.heir.history.noteCount()
+		return info.Id, nil
+	})
 }

@@ -88,7 +88,8 @@ func isClosed(c <-chan struct{}) bool {
 func replay(ctx context.Context, heir *Sandbox, lost *losses, queue time.Duration) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	commands, seen := map[string]*replayed{}, lost.seen
+	pace := pacer{awaited: map[string]bool{}}
+	began, commands, seen := time.Now(), map[string]*replayed{}, lost.seen
 	command := func(id string) *replayed {
 		if commands[id] == nil {
 			output := prefixes{all: sums{ignored: heir.client.replayIgnores}}
@@ -118,6 +119,7 @@ func replay(ctx context.Context, heir *Sandbox, lost *losses, queue time.Duratio
 		if err := awaitBefore(call.began); err != nil {
 			return err
 		}
+		pace.before(&call)
 		var err error
 		if req, ok := call.req.(*api.ExecRequest); !ok {
 			err = heir.resend(ctx, &call)
@@ -134,7 +136,34 @@ func replay(ctx context.Context, heir *Sandbox, lost *losses, queue time.Duratio
 			return diverged("%v gave %v, and its replay %v", &call, call.failure, err)
 		}
 	}
-	return awaitBefore(^uint64(0))
+	if err := awaitBefore(^uint64(0)); err != nil {
+		return err
+	}
+	pace.keepApart(began)
+	return nil
+}
+
+// A pacer puts each call of a replay in a later second than the last, if it was in one. Python's bytecode goes by whole seconds.
+type pacer struct {
+	last time.Time
+	// awaited has the commands that are not in the background. A delay of their input would count against their timeouts.
+	awaited map[string]bool
+}
+
+func (p *pacer) before(call *pastCall) {
+	if req, ok := call.req.(*api.ExecRequest); ok && !req.Background {
+		p.awaited[call.key] = true
+	}
+	if !p.awaited[call.command()] {
+		p.keepApart(call.start)
+	}
+}
+
+func (p *pacer) keepApart(start time.Time) {
+	if !p.last.IsZero() && p.last.Unix() != start.Unix() {
+		time.Sleep(1020 * time.Millisecond) // a file then gets a time in another second, whatever its host's clock says
+	}
+	p.last = start
 }
 
 func (s *Sandbox) resend(ctx context.Context, call *pastCall) error {
@@ -186,16 +215,36 @@ func (c *replayed) compare(ctx context.Context, heir *Sandbox, was progress) err
 	if !was.ended {
 		return c.compareSoFar(ctx, was)
 	}
-	<-c.done
+	if err := c.awaitEnd(ctx, heir, slowest*was.ran+max(c.queue, defaultQueue)); err != nil {
+		return err
+	}
 	switch exit := c.result.Exit; {
-	case exit == nil || isFault(c.err):
+	case isFault(c.err):
 		return c.err
+	case exit == nil:
+		return diverged("the end of %s cannot be compared: %v", c.name, c.err)
 	case exit.Code != was.code:
 		return diverged("%s ended with %d, and its replay with %d", c.name, was.code, exit.Code)
 	case was.whole && (c.stdout.all.final() != was.stdout || c.stderr.all.final() != was.stderr):
 		return diverged("the replay of %s has written another output", c.name)
 	}
 	return nil
+}
+
+// awaitEnd waits for that long, and again for as long as it then finds the sandbox paused.
+func (c *replayed) awaitEnd(ctx context.Context, heir *Sandbox, patience time.Duration) error {
+	for {
+		select {
+		case <-c.done:
+			return nil
+		case <-time.After(patience):
+		}
+		if info, err := heir.Get(ctx); err != nil {
+			return err
+		} else if info.State != api.Sandbox_PAUSED {
+			return diverged("the replay of %s has not ended", c.name)
+		}
+	}
 }
 
 func (c *replayed) compareSoFar(ctx context.Context, was progress) error {

@@ -143,6 +143,9 @@ func (s *Sandbox) toRecover(salvaged bool) uint64 {
 }
 
 func (s *Sandbox) paused(o *api.Outcome) {
+	if o.Failure == nil && o.Generation == s.Generation() {
+		s.history.noteCount()
+	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.pausedIn = cmp.Or(o.Generation, s.pausedIn)
@@ -155,21 +158,46 @@ func (s *Sandbox) noteLoss(err error) {
 	s.heard = s.heard || api.KindOf(err) == api.SandboxLost
 }
 
-// guestCall is Call for answers that carry a generation.
+// during makes a call that fails with api.SandboxLost, at once, if Recover replaces the sandbox. Every call of a handle is made so.
+func (s *Sandbox) during(ctx context.Context, call func(context.Context) error) error {
+	ctx, done := s.history.opening(ctx)
+	defer done()
+	return s.history.end(nil, nil, call(ctx))
+}
+
+// retry is Client.retry for a call that carries the generation.
+func (s *Sandbox) retry(ctx context.Context, try func(ctx context.Context, progressed func()) error) error {
+	err := s.during(ctx, func(ctx context.Context) error {
+		return s.client.retry(ctx, func(progressed func()) error { return try(ctx, progressed) })
+	})
+	s.noteLoss(err)
+	return err
+}
+
+// sandboxCall is Call for a call that carries the generation.
+func sandboxCall[Req, Res any](ctx context.Context, s *Sandbox, method func(context.Context, *Req) (*Res, error), req *Req) (res *Res, err error) {
+	err = s.during(ctx, func(ctx context.Context) (err error) {
+		res, err = Call(ctx, s.client, method, req)
+		return err
+	})
+	s.noteLoss(err)
+	return res, err
+}
+
+// guestCall is sandboxCall for answers that carry a generation.
 func guestCall[Req, Res any, P interface {
 	*Res
 	GetGeneration() uint64
 }](ctx context.Context, s *Sandbox, method func(context.Context, *Req) (*Res, error), req *Req) (*Res, error) {
-	res, err := Call(ctx, s.client, method, req)
+	res, err := sandboxCall(ctx, s, method, req)
 	s.observe(P(res).GetGeneration())
-	s.noteLoss(err)
 	return res, err
 }
 
 // changeCall is guestCall for a call that changes the sandbox. It takes req for its own.
 func changeCall[Req any](ctx context.Context, s *Sandbox, method func(context.Context, *Req) (*api.GuestResponse, error), req *Req) (*api.GuestResponse, error) {
 	asked := any(req).(change)
-	ctx, call := s.history.begin(ctx, asked, asked.GetTarget(), func(ctx context.Context, heir *Sandbox, req change) error {
+	call := s.history.begin(asked, asked.GetTarget(), func(ctx context.Context, heir *Sandbox, req change) error {
 		_, err := changeCall(ctx, heir, method, any(req).(*Req))
 		return err
 	})
@@ -178,13 +206,9 @@ func changeCall[Req any](ctx context.Context, s *Sandbox, method func(context.Co
 	return res, s.history.end(call, nil, err)
 }
 
-// unlessRecovered returns err, or api.SandboxLost if Recover has replaced the sandbox.
-func (s *Sandbox) unlessRecovered(err error) error { return s.history.end(nil, nil, err) }
-
 // Get reads the sandbox's record and what it now uses.
 func (s *Sandbox) Get(ctx context.Context) (*api.Sandbox, error) {
-	info, err := guestCall(ctx, s, s.client.Yard.GetSandbox, &api.GetRequest{Id: s.ID})
-	return info, s.unlessRecovered(err)
+	return guestCall(ctx, s, s.client.Yard.GetSandbox, &api.GetRequest{Id: s.ID})
 }
 
 // Snapshot saves the sandbox, which runs on, and returns once storage has acknowledged it.
@@ -193,9 +217,9 @@ func (s *Sandbox) Snapshot(ctx context.Context, options ...Options) (*Snapshot, 
 	o, target := only(options), s.Target()
 	target.Key = cmp.Or(o.Key, target.Key)
 	saved := s.history.saving()
-	info, err := Call(ctx, s.client, s.client.Yard.TakeSnapshot,
+	info, err := sandboxCall(ctx, s, s.client.Yard.TakeSnapshot,
 		&api.TakeSnapshotRequest{Target: target, Labels: o.Labels, Ttl: duration(o.TTL)})
-	if s.noteLoss(err); err != nil {
+	if err != nil {
 		return nil, err
 	}
 	if o.Key == "" { // a key may have found an earlier one
@@ -215,9 +239,10 @@ func (s *Sandbox) ForceRollback(ctx context.Context, to *Snapshot) error {
 }
 
 func (s *Sandbox) rollback(ctx context.Context, to *Snapshot, force bool) error {
-	info, err := Call(ctx, s.client, s.client.Yard.Rollback, &api.RollbackRequest{Target: s.Target(), Snapshot: to.ID, Force: force})
-	if s.noteLoss(err); err == nil {
+	info, err := sandboxCall(ctx, s, s.client.Yard.Rollback, &api.RollbackRequest{Target: s.Target(), Snapshot: to.ID, Force: force})
+	if err == nil {
 		s.adopt(info.Generation, info.Host)
+		s.history.noteCount()
 	}
 	return err
 }
@@ -225,13 +250,12 @@ func (s *Sandbox) rollback(ctx context.Context, to *Snapshot, force bool) error 
 // Pause saves the sandbox and takes it off its host. Any call resumes it.
 // Client.Pause also returns a warning if it was not restored on trial first.
 func (s *Sandbox) Pause(ctx context.Context) error {
-	return s.unlessRecovered(s.alone(ctx, s.client.Pause, Options{}))
+	return s.alone(ctx, s.client.Pause, Batch{})
 }
 
 // PauseAndHold is Pause, except that only Resume ends it. Other calls, but for Destroy, wait for that.
 func (s *Sandbox) PauseAndHold(ctx context.Context) error {
-	_, err := s.client.Pause(ctx, Batch{Sandboxes: []*Sandbox{s}, Hold: true})
-	return s.unlessRecovered(err)
+	return s.alone(ctx, s.client.Pause, Batch{Hold: true})
 }
 
 // Resume starts a paused sandbox, takes a lost one back to its last acknowledged
@@ -240,25 +264,36 @@ func (s *Sandbox) PauseAndHold(ctx context.Context) error {
 // A raw call with Target does not count as that one.
 // WithWarnings says where warnings about what the pause could not keep go.
 func (s *Sandbox) Resume(ctx context.Context, options ...Options) error {
-	return s.unlessRecovered(s.alone(ctx, s.client.Resume, only(options)))
+	o := only(options)
+	return s.alone(ctx, s.client.Resume, Batch{Host: o.Host, Queue: o.Queue})
 }
 
 // Park moves the sandbox's memory to its host's disk. That is not a save.
 func (s *Sandbox) Park(ctx context.Context) error {
-	return s.unlessRecovered(s.alone(ctx, s.client.Park, Options{}))
+	return s.alone(ctx, s.client.Park, Batch{})
 }
 
-// Destroy removes the sandbox, and succeeds if it is gone.
+// Destroy removes the sandbox, and succeeds if it is gone. It also removes one that Recover has made and has returned to nobody.
 func (s *Sandbox) Destroy(ctx context.Context) error {
-	return s.alone(ctx, s.client.Destroy, Options{})
+	if _, err := s.client.Destroy(ctx, Batch{Sandboxes: []*Sandbox{s}}); err != nil { // which ends a recovery that waits for a hold
+		return err
+	}
+	heir, err := s.recovery.unclaimed(ctx)
+	if heir == nil {
+		return err
+	}
+	return heir.Destroy(ctx)
 }
 
-func (s *Sandbox) alone(ctx context.Context, do func(context.Context, Batch) ([]*api.Outcome, error), o Options) error {
-	outcomes, err := do(ctx, Batch{Sandboxes: []*Sandbox{s}, Host: o.Host, Queue: o.Queue})
-	for _, outcome := range outcomes {
-		for _, text := range outcome.Warnings {
-			s.client.warn(s.ID, text)
+func (s *Sandbox) alone(ctx context.Context, do func(context.Context, Batch) ([]*api.Outcome, error), b Batch) error {
+	b.Sandboxes = []*Sandbox{s}
+	return s.during(ctx, func(ctx context.Context) error {
+		outcomes, err := do(ctx, b)
+		for _, outcome := range outcomes {
+			for _, text := range outcome.Warnings {
+				s.client.warn(s.ID, text)
+			}
 		}
-	}
-	return err
+		return err
+	})
 }

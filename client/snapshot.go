@@ -98,6 +98,9 @@ func (c *Client) fork(ctx context.Context, req *api.ForkRequest, o Options) ([]*
 	for i, info := range res.Sandboxes {
 		boxes[i] = c.Sandbox(info.Id)
 		boxes[i].adopt(info.Generation, info.Host)
+		if o.Key == "" { // a key may have found sandboxes that others have used
+			boxes[i].history.noteCount()
+		}
 	}
 	return boxes, nil
 }

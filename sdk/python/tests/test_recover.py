@@ -246,6 +246,11 @@ async def test_a_replay_in_which_that_output_differs_or_never_comes_is_raised(bo
         await box.recover(replay=True, queue=5)
 
 
+def another_handle(box):
+    """It is made from the id, as a handle that has been pickled knows that it may not have every call."""
+    return pickle.loads(pickle.dumps(box._client)).sandbox(box.id)
+
+
 async def exists(look):
     with contextlib.suppress(NotFound):
         return await look() is not None
@@ -257,7 +262,7 @@ async def exists(look):
 @pytest.mark.parametrize("then", ["an answered call", "a call after the recovery"])
 async def test_a_replay_waits_for_the_file_that_its_caller_had_seen(box, way, then, tmp_path):
     await box.exec("mkdir /begun; touch /begun/file; (sleep 1; printf a >>/log; mv /begun /done) >&- 2>&- &")
-    onlooker = pickle.loads(pickle.dumps(box))  # so that the replay has no passing state to catch
+    onlooker = another_handle(box)  # so that the replay has no passing state to catch
     while not await exists(lambda: onlooker.stat("/done")):
         await asyncio.sleep(0.05)
     looks = {
@@ -282,7 +287,7 @@ async def test_a_replay_waits_for_each_answer_of_a_polled_file(box):
     await box.exec(f"({job % box.id}) >&- 2>&- &")
     while not await exists(lambda: box.stat("/lock")):
         await asyncio.sleep(0.05)
-    await pickle.loads(pickle.dumps(box)).write("/tmp/seen", "")  # this handle does not notice a last call
+    await another_handle(box).write("/tmp/seen", "")  # this handle does not notice a last call
     while await exists(lambda: box.stat("/lock")):
         await asyncio.sleep(0.05)
     with pytest.raises(Diverged, match="Stat /lock"):

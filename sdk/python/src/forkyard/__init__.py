@@ -1,6 +1,6 @@
 """Sandboxes for agent training that snapshot, pause, resume and fork in milliseconds."""
 
-from ._history import TIMES_AND_ADDRESSES
+from ._checksum import TIMES_AND_ADDRESSES
 from .client import AsyncClient
 from .command import AsyncCommand
 from .errors import (

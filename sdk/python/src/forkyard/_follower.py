@@ -6,10 +6,10 @@ import asyncio
 import binascii
 import contextlib
 import time
-import zlib
 from typing import TYPE_CHECKING, Literal
 
-from ._history import EXEC, Ending, Progress, checksum
+from ._checksum import checksum
+from ._history import EXEC, Ending, Progress
 from ._transport import Stream
 from ._wire import Message
 from .errors import ForkyardError, Interrupted, LimitExceeded, Refused, SandboxLost, Unavailable
@@ -76,10 +76,11 @@ class Follower:
         exit = error._exit if isinstance(error, ForkyardError) else command._exit
         was_refused = self._call and self._call.error
         if exit is not None and not self._had_ended:
-            ignored, is_whole = self._transport.settings.replay_ignores, not any(command._skipped.values())
-            outputs = tuple(checksum(output, ignored) for output in command._output.values()) if is_whole else None
+            outputs = None if any(command._skipped.values()) else tuple(map(command._checksum, STREAMS))
             code, is_trusted = int(exit.get("code", 0)), not isinstance(error, Interrupted)
-            command._sandbox._history.note_ending(Ending(command.id, command._generation, code, outputs, is_trusted))
+            seconds = int(exit.get("timing", {}).get("runUs", 0)) / 1e6
+            ending = Ending(command.id, command._generation, code, outputs, is_trusted, seconds)
+            command._sandbox._history.note_ending(ending)
         elif exit is None and self._awaits_end and not isinstance(error, SandboxLost) and not was_refused:
             self.note_progress(has_given_up=True)
 
@@ -88,7 +89,7 @@ class Follower:
         if command._exit is not None:
             return
         given = zip(command._output.values(), command._given, strict=True)
-        command._given = tuple((len(output), zlib.crc32(output[length:], crc)) for output, (length, crc) in given)
+        command._given = tuple(checksum(output[before[0] :], before) for output, before in given)
         seconds, is_unknown = time.monotonic() - command._made, has_given_up or any(command._skipped.values())
         progress = Progress(command.id, command._generation, command._given, seconds, is_unknown)
         command._sandbox._history.note_progress(progress)
@@ -180,7 +181,7 @@ class Follower:
         else:
             for stream in STREAMS:
                 if stream in event and (data := binascii.a2b_base64(event[stream])):
-                    command._output[stream] += data[command._received(stream) - self._offsets[stream] :]
+                    command._add(stream, data[command._received(stream) - self._offsets[stream] :])
                     self._offsets[stream] += len(data)
                     return stream, data
         return None

@@ -1,17 +1,16 @@
 """What a handle remembers of its calls since its sandbox's last save, and which of them a saved state lacks.
 
-Hosts number the calls that change a sandbox, and save the count. So a save that this handle did not ask for is no
-obstacle, and a gap in the numbers shows a call from elsewhere. See journal/recover.md.
+Hosts number the calls that change a sandbox, and save the count. A replay needs proof that the save is whole, and that
+each number from that count to the latest belongs to a call of this handle's. client/testdata/losses.json has the cases
+that this and the Go client must both pass. See journal/recover.md.
 """
 
 from __future__ import annotations
 
 import itertools
-import re
 import stat
 import time
 import weakref
-import zlib
 from collections import deque
 from dataclasses import dataclass, field, replace
 
@@ -31,13 +30,16 @@ _MOST_CALLS, _MOST_BYTES = 4096, 16 << 20
 _MOST_READS = 1024
 #: Each handle may remember its allowance. Calls beyond that share the client's surplus.
 _ALLOWANCE, _MOST_SURPLUS, _CALL_OVERHEAD = 64 << 10, 256 << 20, 1 << 10
-_PAYLOADS = ("data", "tar", "stdin", "script")
+_IN_BASE64 = ("data", "tar", "stdin")
 #: These leave a call's outcome unknown, or not to be trusted.
 _FAULTS = (Interrupted, SandboxLost, Unavailable)
-#: What test runners print anew at each run: durations, the rules that pytest fits around one, and objects' addresses.
-TIMES_AND_ADDRESSES = r"\b\d+\.\d+ ?m?s\b( \(\d+:\d\d:\d\d\))?|^=+ | =+$| at 0x[0-9a-f]+"
 
 _ticks = itertools.count(1)
+
+
+def now() -> int:
+    """Returns the present moment, by the clock that orders all handles' events."""
+    return next(_ticks)
 
 
 @dataclass(slots=True)
@@ -49,6 +51,8 @@ class Call:
     #: The highest number that the handle knew when it began.
     after: int
     began: int = field(default_factory=_ticks.__next__)
+    #: The second of the wall clock in which it began.
+    second: int = field(default_factory=lambda: int(time.time()))
     ended: int = 0
     #: Zero if the host gave none, as for a repeat.
     number: int = 0
@@ -62,7 +66,18 @@ class Call:
 
     @property
     def size(self) -> int:
-        return sum(len(self.request.get(name, "")) for name in _PAYLOADS)
+        encoded = sum(len(self.request.get(name, "")) for name in _IN_BASE64)
+        return encoded * 3 // 4 + len(self.request.get("script", ""))
+
+    @property
+    def is_uncounted(self) -> bool:
+        """Whether it has changed the sandbox with no number, as below level 4. Input need not change anything."""
+        return self.is_answered and not (self.error or self.number or self.first or self.command)
+
+    @property
+    def command(self) -> str:
+        """The one that it is addressed to, if any."""
+        return str(self.request.get("command", ""))
 
     def has_begun_before(self, saved: int) -> bool:
         """Whether a state with that count is from after it began. A key that its caller chose may be far older."""
@@ -76,7 +91,7 @@ class Call:
 
     def __str__(self) -> str:
         what = next((self.request[name] for name in ("script", "argv", "path", "from") if name in self.request), "")
-        return f"{self.method.removeprefix('Guest/')} {what or self.request.get('command', '')}"[:200]
+        return f"{self.method.removeprefix('Guest/')} {what or self.command}"[:200]
 
 
 @dataclass(frozen=True, slots=True)
@@ -89,6 +104,8 @@ class Ending:
     #: The length and the checksum of each output, or None if that was not seen from its start.
     outputs: tuple[tuple[int, int], ...] | None
     is_trusted: bool
+    #: For how long it had run.
+    seconds: float = 0
     at: int = field(default_factory=_ticks.__next__)
 
 
@@ -130,17 +147,18 @@ def summarize(answer: Message) -> tuple[int, int]:
     return len(infos), total
 
 
-def compile_ignored(pattern: str | None) -> re.Pattern[bytes] | None:
-    try:
-        return re.compile(pattern.encode()) if pattern else None
-    except (re.error, AttributeError) as error:
-        raise Invalid(f"replay_ignores is not the text of a regular expression: {error}") from error
+@dataclass(frozen=True)
+class SavedState:
+    """What is known of the state that a recovery starts from."""
 
-
-def checksum(output: bytes | bytearray, ignored: re.Pattern[bytes] | None = None) -> tuple[int, int]:
-    if ignored:
-        output = b"\n".join(ignored.sub(b"", line) for line in output.split(b"\n"))
-    return len(output), zlib.crc32(output)
+    #: How many of the sandbox's numbered calls it has, or None if that is not known.
+    count: int | None = None
+    digest: str = ""
+    #: The commands that it has caught halfway.
+    running: frozenset[str] = frozenset()
+    #: Whether it has no processes, and is a save of this very sandbox.
+    has_files_only: bool = False
+    is_harmed: bool = False
 
 
 @dataclass
@@ -153,6 +171,7 @@ class Losses:
     seen: list[Ending | Progress | Read] = field(default_factory=list)
     #: Why a replay could not give the same state, if it could not.
     obstacle: str = ""
+    lacks_processes: bool = False
 
     def add_unknown(self, what: str) -> None:
         self.calls.append(LostCall(what, answered=True))
@@ -195,6 +214,21 @@ class History:
         self._generation = self._latest = self._forgotten = 0
         # When the last call of any kind began, and when the last recovery was asked for.
         self._last_call = self._recovery_began = 0
+        # Whether it has learnt how far the sandbox's numbers had got, since it was last pickled for another to use.
+        self._knows_count, self._lent = False, 0
+        # The digest of the last state that it has seen saved or started from.
+        self._digest = ""
+        #: The generation whose loss has been raised and passed over, until the caller accepts what has come after it.
+        self.passed = 0
+        #: When the handle last changed the network, unless it has saved since.
+        self.network_changed = 0
+
+    def note_start(self, digest: str) -> None:
+        """Is for a fork, a recovery or a rollback that this very handle has made."""
+        self._knows_count, self._digest = True, digest
+
+    def note_pickle(self) -> None:
+        self._knows_count, self._lent = False, now()
 
     def note_call(self) -> None:
         self._last_call = next(_ticks)
@@ -231,6 +265,9 @@ class History:
         self._enter(call.generation)
         if call.generation == self._generation:
             self._latest = max(self._latest, call.number)
+            self._knows_count |= call.number > 0 and call.began > self._lent
+        if call.generation > self.passed:
+            self.passed = 0
 
     def note_ending(self, ending: Ending) -> None:
         self._progress.pop(ending.command, None)
@@ -263,17 +300,21 @@ class History:
             at = self._seen.popleft().at
             self.give_up_through(next((call.began for call in self._calls if call.began > at), at))
 
-    def mark(self) -> int:
-        """Returns the present moment."""
-        return next(_ticks)
-
     def note_save(self) -> int:
-        """Is `mark` for a save that is about to begin."""
-        self._changed, self._changed_at = self.mark(), time.monotonic()
+        """Returns the present moment, for a save that is about to begin."""
+        self._changed, self._changed_at = now(), time.monotonic()
         return self._changed
 
-    def forget_before(self, mark: int) -> None:
-        """Is for a save that began after that mark."""
+    def note_pause(self, mark: int) -> None:
+        """Is for one that began after that moment. It may be another task's, so it accepts no call for its caller."""
+        self._knows_count |= mark > self._lent
+        if self.network_changed < mark:
+            self.network_changed = 0
+
+    def note_snapshot(self, mark: int, digest: str) -> None:
+        """Is for one that began after that moment."""
+        self.note_pause(mark)
+        self._digest, self.passed = digest, 0
         while self._calls and 0 < self._calls[0].ended < mark:
             self._drop_oldest()
         while self._seen and self._seen[0].at < mark:
@@ -303,7 +344,7 @@ class History:
             is_answered = id(call) not in unanswered
             if is_answered:
                 answered = call.began
-            if call.began < self._recovery_began and (is_answered or "command" not in call.request):
+            if call.began < self._recovery_began and (is_answered or not call.command):
                 went_on = call.began
         left, obstacle = set(), ""
         for call in calls:
@@ -313,21 +354,52 @@ class History:
                     obstacle = f"it is not known whether the caller has gone on from this call or repeats it: {call}"
         return left, obstacle
 
-    def losses(self, generation: int, saved: int, running: set[str]) -> Losses:
-        """Compares it with a state that has that generation's calls up to the number `saved`, and those commands."""
+    def losses(self, generation: int, state: SavedState) -> Losses:
+        """Compares the calls of that generation, or of one whose loss has been passed over, with a saved state."""
+        generation = self.passed or generation
+        # Somebody else may have saved after a resume, with the same numbers for other calls.
+        is_stale = self.passed and (self._generation > self.passed or state.digest != self._digest)
+        if state.count is None or is_stale:
+            calls = (call for call in self._calls if not 0 < call.generation < generation)
+            found = Losses([LostCall(str(call), call.is_answered) for call in calls])
+            found.add_unknown("any of its calls, as it is not known which the saved state has")
+            return found
         self._enter(generation)
+        found = self._compare(generation, state.count, state.running)
+        # Such a save ends its generation. So a later number shows that the sandbox had started from it.
+        found.lacks_processes = state.has_files_only and self._latest <= state.count
+        if found.lacks_processes:
+            found.add_unknown("all its processes, as only its files were saved")
+        if not self._knows_count:
+            found.add_unknown("whatever other handles have done, as no answer has told this one of that")
+        if state.is_harmed:
+            found.obstacle = "its last save has a harmed background job"
+        return found
+
+    def _compare(self, generation: int, saved: int, running: frozenset[str]) -> Losses:
         found = Losses()
         calls = [call for call in self._calls if call.generation in (0, generation)]
+        endings = {e.command: e for e in self._seen if isinstance(e, Ending) and e.generation == generation}
         trusted = {
-            e.command for e in self._seen if isinstance(e, Ending) and e.is_trusted and e.generation == generation
+            e.command: e.at for e in self._seen if isinstance(e, Ending) and e.is_trusted and e.generation == generation
         }
-        unanswered = {id(call) for call in calls if not call.is_answered and call.key not in trusted}
+        # An end that its caller has seen answers the call that started the command, and the input that came before it.
+        unanswered = {
+            id(call)
+            for call in calls
+            if not (call.is_answered or call.key in trusted or call.began < trusted.get(call.command, 0))
+        }
         left, found.obstacle = self._left(calls, unanswered)
         saved_began = max((call.began for call in calls if call.has_begun_before(saved)), default=0)
+        found.calls += (
+            LostCall(f"the end of {self._name(command)}", answered=command in trusted)
+            for command in endings
+            if command in running
+        )
 
-        numbers, unnumbered = set(), 0
+        numbers, has_uncounted = set(), False
         for call in sorted(calls, key=lambda call: (call.number or call.after + 0.5, call.began)):
-            is_left = call.key in left or call.request.get("command") in left
+            is_left = call.key in left or call.command in left
             if 0 < (call.number or call.first) <= saved or (not call.number and 0 < call.ended < saved_began):
                 if is_left:
                     found.obstacle = f"the saved state has begun a call that got no answer: {call}"
@@ -335,25 +407,31 @@ class History:
             if call.error and call.after < saved:
                 continue
             found.calls.append(LostCall(str(call), answered=id(call) not in unanswered))
-            if call.number:
-                numbers.add(call.number)
-            elif not call.error:
-                unnumbered += 1
-                # A repeat of a key that its caller chose may be of a command from long before.
-                if call.after < saved or (not is_left and (id(call) in unanswered or "checkKey" in call.request)):
-                    found.obstacle = f"it is not known whether the saved state lacks this call: {call}"
+            numbers.add(call.number or call.first)
+            has_uncounted |= call.is_uncounted
+            # A repeat of a key that its caller chose may be of a command from long before.
+            may_be_saved = call.after < saved or (
+                not is_left and (id(call) in unanswered or "checkKey" in call.request)
+            )
+            if may_be_saved and not call.number and not call.error:
+                found.obstacle = f"it is not known whether the saved state lacks this call: {call}"
             if not is_left:
                 found.replay.append(call)
-        self._add_waits(found, generation, (running | {call.key for call in found.replay}) - left, saved_began)
+        self._add_waits(found, generation, {*running, *(call.key for call in found.replay)} - left, saved_began)
         found.seen += (read for read in self.reads if read.at > saved_began and read.generation in (0, generation))
         found.seen.sort(key=lambda seen: seen.at)
         if self._forgotten_read > saved_began:
             found.obstacle = "its caller's reads were too many to remember"
         if self._forgotten > saved:
             found.add_unknown("earlier calls, which were too many or too large to remember")
-        elif (missing := max(numbers, default=saved) - saved - len(numbers) - unnumbered) > 0:
-            found.add_unknown(f"{missing} calls or connections that this handle did not make")
+        elif has_uncounted:
+            found.add_unknown("any of its calls, as its host had not numbered them")
+        elif (missing := max(saved, *numbers, 0) - saved - len(numbers - {0})) > 0:
+            found.add_unknown(f"{missing} calls or connections that this handle did not make, or got no answer to")
         return found
+
+    def _name(self, command: str) -> str:
+        return next((str(call) for call in self._calls if call.key == command), f"command {command}")
 
     def _add_waits(self, found: Losses, generation: int, commands: set[str], saved_began: int) -> None:
         """Adds what the callers have seen of those commands. The saved state is from after that moment."""
@@ -364,5 +442,5 @@ class History:
             if isinstance(seen, Ending) or (seen.at > saved_began and not seen.is_unknown):
                 found.seen.append(seen)
             elif seen.at > saved_began:
-                name = next((str(call) for call in self._calls if call.key == seen.command), seen.command)
+                name = self._name(seen.command)
                 found.obstacle = f"it is not known how far this command had got when its caller went on: {name}"

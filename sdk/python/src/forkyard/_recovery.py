@@ -3,7 +3,6 @@
 from __future__ import annotations
 
 import asyncio
-import re
 import sys
 import time
 from collections import deque
@@ -11,8 +10,10 @@ from contextlib import suppress
 from dataclasses import replace
 from typing import TYPE_CHECKING, Any
 
-from ._history import EXEC, READ, READ_ERRORS, Call, Ending, Losses, Progress, Read, checksum
-from ._transport import new_key
+from ._checksum import Checksum, checksum
+from ._follower import STREAMS
+from ._history import EXEC, READ, READ_ERRORS, Call, Ending, Losses, Progress, Read, SavedState, now
+from ._transport import new_key, warn
 from ._wire import Message, duration, present
 from .command import AsyncCommand
 from .errors import Diverged, ForkyardError, Incompatible, Interrupted, Invalid, NotFound, SandboxLost, Unavailable
@@ -22,10 +23,12 @@ if TYPE_CHECKING:
 
 #: How many seconds a recovery waits for room by default.
 QUEUE = 60.0
-#: A replay that meets a fault begins again in another sandbox, up to this many times in all.
-_REPLAYS = 3
+#: A recovery whose new sandbox meets a fault begins again in another, up to this many times in all.
+_TRIES = 3
 #: Output that a caller had seen after some seconds must come again within so many times that, and the time to queue.
 _SLOWEST = 4
+#: After this many seconds, a file gets a time in another second, whatever its host's clock says.
+_NEXT_SECOND = 1.02
 #: These tell of the first run's own delays, or would save in the midst of a replay.
 _NOT_REPLAYED = ("snapshot", "heldUs", "delayedUs")
 
@@ -51,7 +54,7 @@ class OpenCall:
                 return  # its caller has cancelled it too
             raise self._recovery.loss() from None
         # Its host may hear of a recovery before this client does.
-        if isinstance(error, NotFound) and self._recovery.is_under_way() and "there is no sandbox" in str(error):
+        if isinstance(error, NotFound) and self._recovery.may_have_heir and "there is no sandbox" in str(error):
             raise self._recovery.loss() from error
 
     def end(self) -> None:
@@ -66,10 +69,13 @@ class Recovery:
         #: The sandbox that has replaced this one, and whether a caller has been given it.
         self.heir: AsyncSandbox | None = None
         self.is_handed_over = False
-        #: Whether the handle has forwarded a port, and whether it has changed the network.
-        self.has_forwarded = self.has_changed_network = False
+        #: Whether the fork that makes one is under way, or has ended undecided.
+        self.may_have_heir = False
+        self.has_forwarded = False
         self._key = ""
-        self._digest = ""
+        # The heir's Saved, and what that state lacks, once an heir has answered.
+        self._saved: Message = {}
+        self._losses: Losses | None = None
         # The digest of the state that a recovery has given this sandbox, if that has a harmed background job.
         self._harmed_save = ""
         self._task: asyncio.Task[AsyncSandbox] | None = None
@@ -84,9 +90,9 @@ class Recovery:
 
     async def run(self, old: AsyncSandbox, replay: bool, queue: float = QUEUE, hands_over: bool = True) -> AsyncSandbox:
         """All callers share one recovery, which goes on if they are cancelled."""
-        if replay and (self.has_forwarded or self.has_changed_network):
+        if replay and (self.has_forwarded or old._history.network_changed):
             raise Invalid(f"sandbox {old.id} has had a network or a forwarded port, so its calls must not run twice")
-        if not self._task or (self._task.done() and not self.heir):
+        if not self._task or (self._task.done() and not self._losses and not self.is_handed_over):
             old._history.note_recovery()
             self._task, self._replays = asyncio.create_task(self._recover(old, replay, queue)), replay
             self._task.add_done_callback(lambda task: task.cancelled() or task.exception())
@@ -110,31 +116,51 @@ class Recovery:
         return self.heir
 
     async def _recover(self, old: AsyncSandbox, replay: bool, queue: float) -> AsyncSandbox:
-        await self._check_worthwhile(old)
-        heir = await self._replace(old, replay, queue)
-        digest = self._digest
-        listing = await heir._list_commands()
-        losses = _losses(old, heir, listing)
-        heir.lost_calls = losses.calls
-        if listing.get("startedFrom", {}).get("harmed"):
-            losses.obstacle, heir._recovery._harmed_save = "its last save has a harmed background job", digest
-        for replays_left in reversed(range(_REPLAYS if replay else 0)):
-            if losses.obstacle:
-                raise Diverged(f"sandbox {old.id} cannot be replayed: {losses.obstacle}")
+        if not (heir := self.heir):
+            await self._check_worthwhile(old)
+            heir = await self._replace(old, replay, queue)
+        losses, tries_left = old._history.losses(old.generation, SavedState()), _TRIES
+        while True:
+            heir.lost_calls, tries_left = losses.calls, tries_left - 1
             try:
-                await _Replay(heir, queue).run(losses)
-                break
+                losses = self._losses = self._losses or await self._compare(old, heir)
+                heir.lost_calls = losses.calls
+                if replay and losses.obstacle:
+                    raise Diverged(f"sandbox {old.id} cannot be replayed: {losses.obstacle}")
+                if replay:
+                    await _Replay(heir, queue).run(losses)
+                return heir
             except Diverged:
                 raise
             except (Interrupted, SandboxLost):
-                if not replays_left:
+                if not tries_left:
                     raise
                 spoilt = heir._recovery
                 heir = self.heir = await spoilt._replace(heir, replay, queue)
-                heir.lost_calls = losses.calls
-                if spoilt._digest != digest:  # it was saved in the midst of the replay
+                if spoilt._saved["digest"] != self._saved["digest"]:  # it was saved in the midst of the replay
+                    heir.lost_calls = losses.calls
                     raise
-        return heir
+
+    async def _compare(self, old: AsyncSandbox, heir: AsyncSandbox) -> Losses:
+        listing = await heir._list_commands()
+        origin = listing.get("startedFrom", {})
+        is_own = origin.get("sandbox") == old.id
+        count = int(origin.get("count", 0)) if is_own else 0
+        # A host of 0.3.0 says only what is running by now.
+        running = [*origin.get("running", ()), *(command["command"] for command in listing.get("commands", ()))]
+        state = SavedState(
+            count=None if origin.get("sandbox") == heir.id else count,  # the heir may have been paused already
+            digest=self._saved["digest"],
+            running=frozenset(running),
+            has_files_only=is_own and "filesOnly" in self._saved,
+            is_harmed="harmed" in origin,
+        )
+        if state.is_harmed:
+            heir._recovery._harmed_save = state.digest
+        losses = old._history.losses(old.generation, state)
+        if losses.lacks_processes:
+            warn([(heir.id, f"it has the last saved files of sandbox {old.id}, and none of its processes")])
+        return losses
 
     async def _check_worthwhile(self, old: AsyncSandbox) -> None:
         """Ends a loop of recoveries in which each new sandbox would be interrupted for the same fault."""
@@ -151,47 +177,45 @@ class Recovery:
         replaces = {"sandbox": old.id, "generation": old.generation, "forwarded": self.has_forwarded}
         self._key = self._key or new_key()  # a later call finds what one that was given up has made
         request = present(replaces=replaces | {"toReplay": replay}, key=self._key, queue=duration(queue))
+        self.may_have_heir = True
         try:
             (child,) = (await old._transport.call("Yard/Fork", request, slow=queue))["sandboxes"]
-        except Invalid as error:
-            if "name a snapshot or an image" in str(error):
+        except ForkyardError as error:
+            self.may_have_heir = isinstance(error, Unavailable)
+            if isinstance(error, Invalid) and "name a snapshot or an image" in str(error):
                 raise Incompatible("the gateway runs an older release, which cannot recover a sandbox") from error
             raise
         heir = self.heir = old._client.sandbox(child["id"])
         heir._adopt(child)
-        self._digest = child["saved"]["digest"]
+        self._saved = child["saved"]
+        heir._history.note_start(self._saved["digest"])
         for call in self.open_calls:
             call.end()
         old._transport.silences().forget(old.id)
         return heir
 
 
-def _losses(old: AsyncSandbox, heir: AsyncSandbox, listing: Message) -> Losses:
-    origin = listing.get("startedFrom", {})
-    saved = int(origin.get("count", 0)) if origin.get("sandbox") == old.id else 0
-    losses = old._history.losses(old.generation, saved, {command["command"] for command in listing.get("commands", ())})
-    if origin.get("sandbox") == heir.id:  # it has been paused already
-        losses.obstacle = "it is not known which calls the saved state has"
-    return losses
-
-
 class _Replay:
     """Begins the calls in the order in which they took effect, each after what its caller had seen before it."""
 
     def __init__(self, heir: AsyncSandbox, queue: float) -> None:
-        self._heir, self._queue = heir, queue
+        self._heir, self._queue, self._second = heir, queue, int(time.time())
         self._following: dict[str, tuple[AsyncCommand, asyncio.Task[Any]]] = {}
         self._names: dict[str, str] = {}
 
     async def run(self, losses: Losses) -> None:
-        seen = deque(losses.seen)
+        seen, second = deque(losses.seen), 0
+        awaited = {call.key for call in losses.replay if call.method == EXEC and "background" not in call.request}
         try:
             for call in losses.replay:
                 while seen and seen[0].at < call.began:
                     await self._await(seen.popleft())
+                if call.command not in awaited:  # a delay of its input would count against its timeout
+                    second = await _keep_apart(second, call.second)
                 await self._make(call)
             for rest in seen:
                 await self._await(rest)
+            await _keep_apart(second, self._second)
         finally:
             tasks = [task for _, task in self._following.values()]
             for task in tasks:
@@ -249,7 +273,7 @@ class _Replay:
                         pass
                 else:
                     await probe._call(read.method, **read.request)
-            if any(now.request == read.request and now.answer == read.answer for now in probe._history.reads):
+            if any(new.request == read.request and new.answer == read.answer for new in probe._history.reads):
                 return heir._history.note_read(read.method, read.request, heir.generation, read.answer)
             if time.monotonic() > deadline:
                 name = f"{read.method.removeprefix('Guest/')} {read.request.get('path', '')}"
@@ -264,31 +288,39 @@ class _Replay:
                 await asyncio.wait([task], timeout=0.01)
             if task.done() and isinstance(fault := task.exception(), Interrupted | SandboxLost | Unavailable):
                 raise fault
-            _compare(name, stream, output[: was[0]], was)
-        self._heir._history.note_progress(
-            replace(progress, generation=command._generation, at=self._heir._history.mark())
-        )
+            _compare(name, stream, output, checksum(output[: was[0]]), was)
+        self._heir._history.note_progress(replace(progress, generation=command._generation, at=now()))
 
     async def _await_end(self, ending: Ending, name: str) -> None:
         command, task = self._following[ending.command]
+        while not (await asyncio.wait([task], timeout=_SLOWEST * ending.seconds + max(self._queue, QUEUE)))[0]:
+            if (await self._heir.info()).state != "paused":
+                raise Diverged(f"the replay of {name} has not ended")
         try:
             await task
             exit = command._exit
+        except (Interrupted, SandboxLost, Unavailable):
+            raise
         except ForkyardError as error:
-            if isinstance(error, Interrupted) or (exit := error._exit) is None:
-                raise
+            if (exit := error._exit) is None:
+                raise Diverged(f"the end of {name} cannot be compared: {error}") from error
         assert exit is not None
         if (code := int(exit.get("code", 0))) != ending.code:
             raise Diverged(f"{name} ended with {ending.code}, and its replay with {code}")
-        for (stream, output), was in zip(command._output.items(), ending.outputs or (), strict=False):
-            _compare(name, stream, output, was, self._heir._transport.settings.replay_ignores)
+        for stream, was in zip(STREAMS, ending.outputs or (), strict=False):
+            _compare(name, stream, command._output[stream], command._checksum(stream), was)
         self._following.pop(ending.command)
 
 
-def _compare(
-    name: str, stream: str, output: bytearray, was: tuple[int, int], ignored: re.Pattern[bytes] | None = None
-) -> None:
-    if was != checksum(output, ignored):
+async def _keep_apart(last: int, second: int) -> int:
+    """Puts a call in a later second than the last, if it was in one. Python's bytecode goes by whole seconds."""
+    if last and second != last:
+        await asyncio.sleep(_NEXT_SECOND)
+    return second
+
+
+def _compare(name: str, stream: str, output: bytearray, got: Checksum, was: Checksum) -> None:
+    if got != was:
         raise Diverged(f"the replay of {name} has written another {stream}: {bytes(output[:200])!r}")
 
 

@@ -13,9 +13,10 @@ from pathlib import Path
 from typing import IO, Any
 
 from . import _compose, _copy, _wire
+from ._checksum import compile_ignored
 from ._compose import ComposeFiles
 from ._grading import clean_up
-from ._history import Surplus, compile_ignored
+from ._history import Surplus, now
 from ._keys import derived_key, key_or_new
 from ._shared import shared_transport
 from ._transport import VERY_SLOW, Settings, Transport, new_key, warn
@@ -443,6 +444,8 @@ class AsyncClient(Uncopied):
         for child in answer["sandboxes"]:
             group.append(self.sandbox(child["id"]))
             group[-1]._adopt(child)
+            if key is None or answer.get("made"):  # a key may have found sandboxes that others have used
+                group[-1]._history.note_start(child["saved"]["digest"])
         return group
 
     def _to_recover(self, ids: list[str] | None, salvaged: bool) -> dict[str, int]:
@@ -474,7 +477,7 @@ class AsyncClient(Uncopied):
             request["generations"] = self._to_recover(chosen.get("ids"), "salvaged" in request)
         done: dict[str, Outcome] = {}
         failures: dict[str, ForkyardError] = {}
-        attempts, total = self._transport.attempts(), 0
+        attempts, total, began = self._transport.attempts(), 0, now()
         due, out_of_time = time.monotonic() + (deadline or math.inf), False
         while any(chosen.values()):
             if deadline:
@@ -502,7 +505,7 @@ class AsyncClient(Uncopied):
                             if method == "Destroy":
                                 self._transport.silences().forget(id)
                             if method == "Pause" and (handle := self._sandboxes.get(id)):
-                                handle._paused_in = done[id].generation
+                                handle._note_pause(done[id].generation, began)
                         total = max(total, int(page.get("total", 0)))
                         if on_progress and page:
                             on_progress(len(done), total)

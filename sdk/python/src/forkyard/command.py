@@ -7,13 +7,13 @@ import codecs
 import signal
 import time
 import warnings
-import zlib
 from collections.abc import AsyncGenerator, AsyncIterator, Awaitable, Callable
 from contextlib import aclosing
 from typing import TYPE_CHECKING, Any, Literal
 
 from . import _input, _wire
 from ._bounds import has_bound
+from ._checksum import SEARCHED_OUTPUT, Checksum, Search, checksum
 from ._follower import STREAMS, Follower
 from ._keys import derived_key
 from ._transport import ON_THE_WAY, Delays, warn_if_untried
@@ -55,13 +55,15 @@ class AsyncCommand:
         self.pid: int | None = None
         self._sandbox = sandbox
         self._output = {"stdout": bytearray(), "stderr": bytearray()}
+        ignored = sandbox._transport.settings.replay_ignores
+        self._searches = {stream: Search(ignored, SEARCHED_OUTPUT) for stream in STREAMS} if ignored else {}
         # How much of each was gone before anybody asked for it.
         self._skipped = {"stdout": 0, "stderr": 0}
         self._exit: Message | None = None
         # The length and the checksum of each, as far as callers have been given it before the end.
         self._given: tuple[tuple[int, int], ...] = ((0, 0), (0, 0))
         # The state of its sandbox that it was first seen in. After a loss or a rollback it is another command.
-        self._generation = 0
+        self._generation: int = 0
         self._made = time.monotonic()
         # How much of the input that an earlier caller has sent is yet to be compared with this one's.
         self._uncompared = 0
@@ -75,7 +77,7 @@ class AsyncCommand:
         # Set once it has started, if somebody waits for that.
         self._started: asyncio.Event | None = None
         # Until when its host keeps all output for a first caller, and whether a fault has made one too late.
-        self._awaited_until = 0.0
+        self._awaited_until: float = 0
         self._missed_by_fault = False
         # When this handle heard that it had started, if a provider counts delays.
         self._heard_start = 0.0
@@ -170,17 +172,17 @@ class AsyncCommand:
         """Sends its input until it takes no more. The sandbox compares what an earlier caller has sent already."""
         if self._started:
             await self._started.wait()
-        offset, checksum, piece = 0, 0, None
+        offset, crc, piece = 0, 0, None
         while piece != b"":
             piece = await anext(pieces, b"")
-            fields = {"data": _wire.encode(piece), "close": close and not piece, "offset": offset, "checksum": checksum}
+            fields = {"data": _wire.encode(piece), "close": close and not piece, "offset": offset, "checksum": crc}
             try:
                 await self._send_input(derived_key(self.id, offset), **fields)
             except Invalid as error:
                 if f"the input of command {self.id} is closed" in str(error):  # as hosts of every release say it
                     return
                 raise
-            offset, checksum = offset + len(piece), zlib.crc32(piece, checksum)
+            offset, crc = checksum(piece, (offset, crc))
             self._uncompared -= len(piece)
             if self._exit is not None and self._uncompared <= 0:
                 return
@@ -209,6 +211,8 @@ class AsyncCommand:
             await asyncio.wait([feeding, ending], return_when=asyncio.FIRST_COMPLETED)
             if not ending.done() or (self._uncompared > 0 and not ending.exception()):
                 await self._kill_unless(feeding, "checkKey" in request)
+            if self._sending and ending.done() and not isinstance(ending.exception(), SandboxLost | Unavailable):
+                await asyncio.wait(list(self._sending))  # its answer has its number, which a replay needs
             return await ending
         finally:
             feeding.cancel()
@@ -265,6 +269,15 @@ class AsyncCommand:
         if exit.get("outputCut"):
             warnings.warn(f"command {self.id}: {exit.get('hint')}", RuntimeWarning, stacklevel=2)
         return _wire.result(exit, bytes(self._output["stdout"]), bytes(self._output["stderr"]))
+
+    def _add(self, stream: Literal["stdout", "stderr"], data: bytes) -> None:
+        self._output[stream] += data
+        if self._searches:
+            self._searches[stream].add(data)
+
+    def _checksum(self, stream: Literal["stdout", "stderr"]) -> Checksum:
+        """Is for an output that has ended, and leaves out what a replay ignores."""
+        return (self._searches[stream].final() if self._searches else None) or checksum(self._output[stream])
 
     def _received(self, stream: Literal["stdout", "stderr"]) -> int:
         return self._skipped[stream] + len(self._output[stream])

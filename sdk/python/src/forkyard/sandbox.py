@@ -5,14 +5,15 @@ from __future__ import annotations
 import base64
 import os
 import time
-from collections.abc import AsyncGenerator, Iterable, Iterator, Mapping, Sequence
+from collections.abc import AsyncGenerator, Iterator, Mapping, Sequence
 from contextlib import aclosing, contextmanager, suppress
 from pathlib import Path
 from typing import TYPE_CHECKING, Any, TypeVar
 
 from . import _copy, _grading, _input, _wire
 from ._bounds import encode_bound
-from ._history import CHANGES, LOOKS, READ, READ_ERRORS, History, checksum, summarize
+from ._checksum import SEARCHED_READ, Search
+from ._history import CHANGES, LOOKS, READ, READ_ERRORS, History, now, summarize
 from ._input import Input
 from ._keys import key_or_new
 from ._recovery import QUEUE, OpenCall, Recovery
@@ -47,8 +48,6 @@ Strings = Mapping[str, str]
 Egress = bool | Sequence[str]
 
 _WRITE_SIZE = 4 << 20
-#: `replay_ignores` applies to reads up to this size.
-_SEARCHED_SIZE = 4 << 20
 # A host gives a save this long. Leaving sooner would cancel a large one at every try.
 _SAVE_SECONDS = 300
 #: A healthy cluster answers these at once. A sandbox can make the others slow, by a large tree or an unread pipe.
@@ -111,17 +110,14 @@ class AsyncSandbox(Uncopied):
         return f"<Sandbox {self.id}>"
 
     def __reduce__(self) -> tuple[Any, ...]:
+        self._history.note_pickle()
         return _unpickle_sandbox, (self._client, self.id, self.generation, self.host, self._paused_in)
 
     async def __aenter__(self) -> AsyncSandbox:
         return self
 
     async def __aexit__(self, *_: object) -> None:
-        await self._client.destroy(ids=await self._with_heirs())
-
-    async def _with_heirs(self) -> list[str]:
-        heir = await self._recovery.settled()
-        return [self.id, *(await heir._with_heirs() if heir else ())]
+        await _destroy_with_heirs([self])
 
     def _open_call(self) -> OpenCall:
         return OpenCall(self._recovery)
@@ -308,7 +304,7 @@ class AsyncSandbox(Uncopied):
                 pass
         done, crc, attempts = 0, 0, self._transport.attempts()
         asked: Message = {"path": path, "offset": offset, "length": length, "container": container}
-        ignored, kept = self._transport.settings.replay_ignores, bytearray()
+        search = (ignored := self._transport.settings.replay_ignores) and Search(ignored, SEARCHED_READ)
         target = self._target() | present(container=container)
         while length is None or done < length:
             request = present(target=target, offset=offset + done, length=length and length - done)
@@ -324,8 +320,8 @@ class AsyncSandbox(Uncopied):
                             if data := base64.b64decode(piece.get("data", "")):
                                 attempts.progressed()  # a repeat sends empty pieces while it checks what we have
                             done, crc = done + len(data), piece.get("checksum", 0)
-                            if ignored and done <= _SEARCHED_SIZE:
-                                kept += data
+                            if search:
+                                search.add(data)
                             yield data
                 break
             except Unavailable as error:
@@ -333,8 +329,7 @@ class AsyncSandbox(Uncopied):
             except READ_ERRORS as error:
                 self._history.note_read(READ, asked, target["generation"], type(error))
                 raise
-        answer = checksum(kept, ignored) if len(kept) == done else (done, crc)
-        self._history.note_read(READ, asked, target["generation"], answer)
+        self._history.note_read(READ, asked, target["generation"], (search and search.final()) or (done, crc))
 
     async def write(
         self,
@@ -404,7 +399,7 @@ class AsyncSandbox(Uncopied):
         began = self._history.note_save()
         answer = await self._call("Yard/TakeSnapshot", _SAVE_SECONDS, key, labels=labels or None, ttl=duration(ttl))
         if key is None:  # a key may have found an earlier one
-            self._history.forget_before(began)
+            self._history.note_snapshot(began, answer["digest"])
         warn_if_untried(self.id, answer)
         return AsyncSnapshot(self._client, answer["id"], "" if key is None else answer["digest"])
 
@@ -417,7 +412,10 @@ class AsyncSandbox(Uncopied):
         A call with the same `key` does nothing more.
         """
         id, digests = getattr(snapshot, "id", snapshot), digests_of(None, None, snapshot)
-        self._adopt(await self._call("Yard/Rollback", 0, key, snapshot=id, force=force, digests=digests))
+        self._adopt(answer := await self._call("Yard/Rollback", 0, key, snapshot=id, force=force, digests=digests))
+        self._history.passed = 0
+        if key is None:  # with a key it may have been done long ago
+            self._history.note_start(answer["saved"]["digest"])
 
     # `hold` is off by default: BatchRequest.hold in api/yard.proto says why.
     async def pause(self, *, hold: bool = False, deadline: float | None = None) -> None:
@@ -461,16 +459,17 @@ class AsyncSandbox(Uncopied):
         """Returns a new sandbox with this one's last acknowledged state, and destroys this one, live or lost.
 
         The new one has another id, so it waits for no lease, unless this one has a network, a service or a forwarded
-        port. Its `lost_calls` are those of this handle that the state lacks. This handle's open calls then raise
-        SandboxLost, and another `recover` returns the same sandbox. Leaving `async with` destroys that too.
+        port. Its `lost_calls` are those of this handle that the state lacks, and an entry for whatever else it may
+        lack. This handle's open calls then raise SandboxLost, and another `recover` returns the same sandbox.
+        Leaving `async with` destroys that too.
         The keys of commands that had ended before the save stay behind, so a repeat in the new sandbox runs again.
         A save with a harmed background job is not replayed, and going back to it once more is Invalid, unless the
         sandbox is lost.
 
         Args:
-            replay: Make the lost calls again, and raise Diverged if an exit code, an output or a read differs. The
-                last ones that got no answer are left for you to repeat. It is Invalid for a sandbox that has had a
-                network, a service or a forwarded port.
+            replay: Make the lost calls again, and raise Diverged if an exit code, an output or a read differs, or if
+                this handle may not have them all. The last ones that got no answer are left for you to repeat. It is
+                Invalid for a sandbox that has had a network, a service or a forwarded port.
             queue: Seconds to wait for capacity before raising Refused.
         """
         return await self._recovery.run(self, replay, queue)
@@ -483,7 +482,7 @@ class AsyncSandbox(Uncopied):
     async def destroy(self) -> None:
         """Removes the sandbox, and succeeds if it is gone. Its snapshots stay."""
         # Nobody else knows the sandbox that a failed or cancelled recovery has made.
-        await self._client.destroy(ids=[self.id] if self._recovery.is_handed_over else await self._with_heirs())
+        await (self._client.destroy(ids=[self.id]) if self._recovery.is_handed_over else _destroy_with_heirs([self]))
 
     def _target(self, key: str | None = None) -> Message:
         self._history.note_call()
@@ -494,7 +493,8 @@ class AsyncSandbox(Uncopied):
     ) -> Message:
         """A call that carries on earlier ones gives their `generation`, as a resume may have moved the handle's."""
         target = self._target(key) | {"generation": generation or self.generation}
-        self._recovery.has_changed_network |= fields.get("network") is not None
+        if changes_network := fields.get("network") is not None:
+            self._history.network_changed = now()
         asked = dict(fields)
         call = self._history.begin(method, target, asked) if method in CHANGES else None
         target |= present(container=fields.pop("container", None))
@@ -507,6 +507,9 @@ class AsyncSandbox(Uncopied):
             if method in LOOKS and isinstance(error, READ_ERRORS):
                 self._history.note_read(method, asked, target["generation"], type(error))
             raise
+        finally:
+            if changes_network:  # a save that began meanwhile may be from before the change
+                self._history.network_changed = now()
         if call:
             self._history.note_answer(call, answer)
             call.end(None)
@@ -533,16 +536,30 @@ class AsyncSandbox(Uncopied):
         Only a restore of etcd leaps so many generations. And a pause of a later one has not saved this handle's work.
         """
         leapt = int(answer.get("generation", 0)) > self.generation + 1000
-        (self._offer if leapt or self._paused_in > self.generation else self._adopt)(answer)
+        if leapt or self._paused_in > self.generation:
+            self._offer(answer)
+        else:
+            self._adopt(answer)
+            self._history.passed = 0
 
     def _offer(self, answer: Message) -> None:
         """Adopts a resume, but a loss that nobody has heard of is raised once first."""
         if self.generation in (0, self._lost):
             before = self.generation
             self._adopt(answer)
-            self._passed_loss = before if self.generation > before else 0
+            self._pass_loss(before)
         else:
             self._offered, self.host = int(answer.get("generation", 0)), answer.get("host", "")
+
+    def _pass_loss(self, lost: int) -> None:
+        """Notes that the handle has left that generation, if it has, though nobody has resumed it by name."""
+        self._passed_loss = lost if self.generation > lost else 0
+        self._history.passed = self._history.passed or self._passed_loss
+
+    def _note_pause(self, generation: int, began: int) -> None:
+        self._paused_in = generation
+        if generation == self.generation and not self._history.passed:
+            self._history.note_pause(began)
 
     @contextmanager
     def _counting_delay(self, method: str) -> Iterator[None]:
@@ -561,7 +578,7 @@ class AsyncSandbox(Uncopied):
         except SandboxLost:
             if target["generation"] == self.generation:
                 self._lost, self.generation = self.generation, max(self.generation, self._offered)
-                self._passed_loss = self._lost if self.generation > self._lost else 0
+                self._pass_loss(self._lost)
             raise
 
 
@@ -571,8 +588,11 @@ def _unpickle_sandbox(client: AsyncClient, id: str, generation: int, host: str, 
     return handle
 
 
-async def _with_heirs(boxes: Iterable[AsyncSandbox]) -> list[str]:
-    return [id for box in boxes for id in await box._with_heirs()]
+async def _destroy_with_heirs(boxes: list[AsyncSandbox]) -> None:
+    """Each goes before its recovery is awaited, which ends one that waits for a hold."""
+    while boxes:
+        await boxes[0]._client.destroy(ids=[box.id for box in boxes])
+        boxes = [heir for box in boxes if (heir := await box._recovery.settled())]
 
 
 class AsyncGroup(list[AsyncSandbox]):
@@ -582,8 +602,7 @@ class AsyncGroup(list[AsyncSandbox]):
         return self
 
     async def __aexit__(self, *_: object) -> None:
-        if self:
-            await self[0]._client.destroy(ids=await _with_heirs(self))
+        await _destroy_with_heirs(self)
 
 
 class AsyncSnapshot(Uncopied):

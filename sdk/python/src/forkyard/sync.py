@@ -19,7 +19,7 @@ from .command import AsyncCommand
 from .ports import AsyncForward
 from .prefetch import AsyncPrefetch
 from .run import AsyncRun
-from .sandbox import AsyncSandbox, AsyncSnapshot, Strings, Uncopied, _with_heirs
+from .sandbox import AsyncSandbox, AsyncSnapshot, Strings, Uncopied, _destroy_with_heirs
 from .shell import AsyncShell
 from .types import Change, LostCall, Output
 
@@ -159,8 +159,7 @@ class Group(list["Sandbox"]):
         return self
 
     def __exit__(self, *_: object) -> None:
-        if self:
-            self[0]._client.destroy(ids=_run(_with_heirs(child._inner for child in self)))
+        _run(_destroy_with_heirs([child._inner for child in self]))
 
 
 class Snapshot(_Twin[AsyncSnapshot]):
