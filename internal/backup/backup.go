@@ -114,9 +114,11 @@ func (b *backup) run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	markName := ledger.StoreMarkName(mark.Count + 1)
-	if err := b.copy.Put(ctx, markName, nil); err != nil {
-		return err
+	kept := mark.BackupMarks()
+	for _, name := range kept {
+		if err := b.copy.Put(ctx, name, nil); err != nil {
+			return err
+		}
 	}
 	if err := b.dir.commit(); err != nil {
 		return err
@@ -125,7 +127,7 @@ func (b *backup) run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if err := blob.DeleteAll(ctx, b.copy, slices.DeleteFunc(marks, func(name string) bool { return name == markName })); err != nil {
+	if err := blob.DeleteAll(ctx, b.copy, slices.DeleteFunc(marks, func(name string) bool { return slices.Contains(kept, name) })); err != nil {
 		return err
 	}
 	return b.keepOnly(ctx, roots)

@@ -38,6 +38,9 @@ func (j *Janitor) Fsck(ctx context.Context, req *api.FsckRequest) (*api.FsckResp
 		}
 	}
 	marks, err := j.readMarks(ctx)
+	if err == nil && marks.Ahead { // whatever it lacks may be safe in the right store
+		return nil, api.Errorf(api.Invalid, "janitor %s: %v", j.config.Self.Name, ledger.ErrStoreAhead)
+	}
 	if err == nil && req.TakeOver && marks.Unclaimed() && !marks.WrongStore() {
 		err = j.takeOver(ctx, marks.StoreMark)
 	} else if err == nil && marks.Restored {

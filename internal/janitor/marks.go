@@ -72,9 +72,10 @@ func (j *Janitor) raiseMark(ctx context.Context, m ledger.Marks) (ledger.Marks, 
 	}
 	// Each host leaves a witness, so there may be a thousand.
 	needless := j.ledger.Guard.NeedlessWitnesses(m)
-	counts, _ := ledger.StoreMarkCounts(m.Names)
-	for _, count := range counts {
-		needless = append(needless, ledger.StoreMarkName(count))
+	for _, name := range m.Names {
+		if ledger.IsCount(name) {
+			needless = append(needless, name)
+		}
 	}
 	return raised, blob.DeleteAll(ctx, j.store, needless)
 }

@@ -123,6 +123,11 @@ func (g *StoreGuard) NoticeRestore(ctx context.Context, names []string) error {
 	if err != nil || !m.Behind(names) {
 		return err
 	}
+	return g.declareShown(ctx, m, names)
+}
+
+// declareShown declares the restore that names show, unless one has been declared since m was read.
+func (g *StoreGuard) declareShown(ctx context.Context, m StoreMark, names []string) error {
 	latest, _ := Witnesses(names)
 	return g.declareRestored(ctx, max(latest.era, m.witness.era), kv.Unchanged(eraKey, m.eraRev), "")
 }

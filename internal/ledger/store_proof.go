@@ -49,6 +49,8 @@ type StoreGuard struct {
 	movedRev atomic.Pointer[int64]
 	// era is as etcd last gave it.
 	era atomic.Pointer[uint64]
+	// provedEra is that in which it was last held. An inherited proof has none.
+	provedEra atomic.Pointer[uint64]
 	// takenEra is that of the last TakeOver.
 	takenEra atomic.Uint64
 	asks     asks
@@ -57,6 +59,7 @@ type StoreGuard struct {
 
 func (g *StoreGuard) hold(m StoreMark) {
 	g.movedRev.Store(&m.movedRev)
+	g.provedEra.Store(new(m.Era()))
 	g.refused.Store(false)
 	g.held.Store(true)
 }
@@ -70,12 +73,14 @@ type Marks struct {
 	// Names are those under StoreMarkPrefix, and Top is the highest count among them.
 	Names []string
 	Top   uint64
+	// Ahead says that they are later than etcd's, and show no restore (store_ahead.go). Only CheckMarks sets it.
+	Ahead bool
 	// lacksSave says that Names lack the published witness.
 	lacksSave bool
 }
 
-// WrongStore reports whether the store is behind etcd.
-func (m Marks) WrongStore() bool { return m.Top < m.Stored || m.lacksSave }
+// WrongStore reports whether the store is behind etcd, or Ahead.
+func (m Marks) WrongStore() bool { return m.Top < m.Stored || m.lacksSave || m.Ahead }
 
 // ReadMarks lists the store's marks, and reads etcd's after that.
 func (g *StoreGuard) ReadMarks(ctx context.Context, store blob.Store) (m Marks, err error) {
@@ -104,17 +109,24 @@ func (g *StoreGuard) ReadMarks(ctx context.Context, store blob.Store) (m Marks, 
 func (g *StoreGuard) CheckMarks(ctx context.Context, store blob.Store) (Marks, error) {
 	for {
 		m, err := g.ReadMarks(ctx, store)
+		restored := false
+		if err == nil && m.Behind(m.Names) {
+			restored, err = g.judgeAhead(ctx, &m)
+		}
 		switch {
 		case err != nil:
 			return m, err
-		case m.Behind(m.Names):
-			if err := g.NoticeRestore(ctx, m.Names); err != nil {
+		case restored:
+			if err := g.declareShown(ctx, m.StoreMark, m.Names); err != nil {
 				return m, err
 			}
 		case m.WrongStore():
 			g.held.Store(false)
 			g.refused.Store(true)
 			g.doubted.Store(nil)
+			if m.Ahead {
+				return m, ErrStoreAhead
+			}
 			return m, ErrWrongStore
 		default:
 			return m, nil
@@ -208,8 +220,14 @@ func (g *StoreGuard) raiseMark(ctx context.Context, store blob.Store, m Marks) (
 	if !m.WrongStore() { // a mark at an endpoint of another copy would take the cluster there, and its asks would prove hosts that only reach it
 		putting = blob.GuardFirst(ctx)
 	}
-	if err := store.Put(putting, StoreMarkName(m.Count), nil); err != nil {
-		return m, err
+	names := []string{StoreMarkName(m.Count)}
+	if m.Unclaimed() {
+		names = append(names, m.eraMarks()...)
+	}
+	for _, name := range names {
+		if err := store.Put(putting, name, nil); err != nil {
+			return m, err
+		}
 	}
 	heard, err := g.hearAsks(putting, store)
 	if err != nil {
@@ -239,7 +257,7 @@ func (g *StoreGuard) raiseMark(ctx context.Context, store blob.Store, m Marks) (
 // It fails with ErrConflict if a role has gone on with another store.
 func (g *StoreGuard) AcceptStore(ctx context.Context, store blob.Store, isWhole func() (bool, error)) error {
 	m, err := g.CheckMarks(ctx, store)
-	if !errors.Is(err, ErrWrongStore) {
+	if !errors.Is(err, ErrWrongStore) || m.Ahead {
 		return err
 	}
 	doubt := new(change)
