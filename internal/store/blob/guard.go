@@ -192,6 +192,7 @@ func (v *sparingView) Has(ctx context.Context, name string) bool {
 		if queue := throttle.current(); queue != nil {
 			queue.await(ctx, true)
 		}
+		holdRename(ctx, false)
 	}
 }
 

@@ -44,8 +44,10 @@ type renamable struct {
 	size     int
 	began    time.Time
 	progress *Progress
-	// held says that the store refuses or fails it, or that it waits in this process. A new name would fare no better.
+	// held says that it waits in this process, for its turn or after a failure. A new name would fare no better.
 	held atomic.Bool
+	// releasedAt is when that last ended.
+	releasedAt atomic.Pointer[time.Time]
 	// patient says that nobody is waiting for it yet.
 	patient atomic.Bool
 	// renamed says that its bytes are on their way under another name.
@@ -66,9 +68,22 @@ func PatientWhile(ctx context.Context, patient func() bool) context.Context {
 
 // holdRename is for a Put of any kind.
 func holdRename(ctx context.Context, held bool) {
-	if w, ok := ctx.Value(renamableKey{}).(*renamable); ok {
-		w.held.Store(held)
+	w, ok := ctx.Value(renamableKey{}).(*renamable)
+	if !ok || w.held.Load() == held {
+		return
 	}
+	if !held {
+		w.releasedAt.Store(new(time.Now()))
+	}
+	w.held.Store(held)
+}
+
+// silence leaves out the time until it was last held.
+func (w *renamable) silence() time.Duration {
+	if at := w.releasedAt.Load(); at != nil {
+		return min(w.progress.Silence(), time.Since(*at))
+	}
+	return w.progress.Silence()
 }
 
 func isRenamed(ctx context.Context) bool {
@@ -122,7 +137,7 @@ func (r *Renames) end(w *renamable, stored bool) {
 		return
 	}
 	r.stirredAt, r.scouts = time.Now(), 0
-	took := max(w.progress.Silence(), 1)
+	took := max(w.silence(), 1)
 	for other := range r.pending {
 		// A smaller write may have been quicker only for its size. Below leastKnocked, size costs nothing.
 		beaten := time.Duration(float64(took) * max(1, float64(other.size)/float64(max(w.size, leastKnocked))))
@@ -139,7 +154,7 @@ func (r *Renames) end(w *renamable, stored bool) {
 }
 
 func (r *Renames) noteOvertakenLocked(w *renamable) {
-	if !w.overtaken && w.beaten > 0 && !w.held.Load() && w.progress.Silence() >= max(lateFactor*w.beaten, r.lateLocked(w)) {
+	if !w.overtaken && w.beaten > 0 && !w.held.Load() && w.silence() >= max(lateFactor*w.beaten, r.lateLocked(w)) {
 		w.overtaken, r.spent = true, max(r.spent-2*w.cost(), -mostCredit)
 	}
 }
@@ -161,7 +176,7 @@ func (r *Renames) judge(w *renamable) bool {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.noteOvertakenLocked(w)
-	lateness := float64(w.progress.Silence()) / float64(r.lateLocked(w))
+	lateness := float64(w.silence()) / float64(r.lateLocked(w))
 	if w.renamed.Load() || w.held.Load() || lateness < 1 {
 		return false
 	}

@@ -218,11 +218,12 @@ func callKnocking[T any](ctx context.Context, es *endpoints, p *pace, size int64
 				continue
 			}
 			if queue := p.throttle.current(); queue != nil && len(running) == 0 && !isProbe(ctx) { // hedges have their own bound
-				holdRename(ctx, true)
+				holdRename(ctx, !wasSilent) // a silent try goes on meanwhile
 				if queue.await(ctx, !IsOptional(ctx) && (p.reads || size < leastWindowed)); ctx.Err() != nil {
 					continue
 				}
 			}
+			holdRename(ctx, false)
 			// A read that is both silent and late has probably been lost, and does not wait for a hedge to be earned.
 			a, late := &attempt{began: time.Now()}, p.late()*units
 			var beside *attempt
@@ -320,9 +321,7 @@ func callKnocking[T any](ctx context.Context, es *endpoints, p *pace, size int64
 				}
 			} else {
 				failed[a.endpoint]++
-				if !a.overdue.Load() {
-					holdRename(ctx, true)
-				}
+				holdRename(ctx, !wasSilent && len(running) == 0)
 				p.spend(-a.paid)
 				es.judge(a.endpoint, false)
 				next.Reset(rand.N(backoff))
