@@ -21,8 +21,8 @@ import (
 )
 
 const (
-	// patience is how long a read may fail, or the store be silent, before the reader is reported.
-	// The price of giving up is a sandbox's unsaved work.
+	// patience is how long a read may fail before the reader is reported. The price of that is a sandbox's unsaved work,
+	// so an outage of the store counts only for the client.
 	patience = 3 * time.Minute
 	// A damaged or missing chunk is not waited for, beyond a few tries.
 	permanentPatience = 300 * time.Millisecond
@@ -58,6 +58,7 @@ func (fs *filesystem) serve(req *fuse.InHeader, use func(context.Context, *node,
 			}
 			fs.retries.Add(1)
 			if !errors.Is(failure, chunk.ErrCorrupt) && !errors.Is(failure, blob.ErrNotFound) {
+				waiter.Impatient = fs.isClient(req.Pid)
 				permanent, failedFor = false, max(failedFor, waiter.Failed(failure))
 			}
 			if dying(req.Pid) {

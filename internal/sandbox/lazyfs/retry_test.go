@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"sync"
+	"syscall"
 	"testing"
 	"time"
 
@@ -29,8 +30,8 @@ func (s delayedStore) Get(ctx context.Context, name string, off, n int64) ([]byt
 	return s.Store.Get(ctx, name, off, n)
 }
 
-// LD-3: a reader is given up for the store's silence or its errors, and never for its place in a queue.
-func TestOnlyAFailingStoreEndsAReader(t *testing.T) {
+// LD-3, LED-5: a reader is given up neither for its place in a queue nor for an outage of the store, but is for a failure that will not pass.
+func TestOnlyALastingFailureEndsAReader(t *testing.T) {
 	store, err := blob.Open(t.Context(), t.TempDir())
 	if err != nil {
 		t.Fatal(err)
@@ -58,10 +59,16 @@ func TestOnlyAFailingStoreEndsAReader(t *testing.T) {
 		"silence": {func(began time.Time, _ chan bool) error {
 			time.Sleep(outage - time.Since(began))
 			return nil
-		}, true},
+		}, false},
 		"errors": {func(began time.Time, _ chan bool) error {
 			if time.Since(began) < outage {
 				return errors.New("denied")
+			}
+			return nil
+		}, false},
+		"a broken disk": {func(began time.Time, _ chan bool) error {
+			if time.Since(began) < outage {
+				return syscall.EIO
 			}
 			return nil
 		}, true},

@@ -229,5 +229,5 @@ func (c *Cache) readStoreIn(ctx context.Context, f *flight) ([]byte, error) {
 		c.distance.note(len(data), time.Since(began))
 	}
 	c.count(func(s *Stats) { s.StoreReads, s.StoreReadBytes = s.StoreReads+1, s.StoreReadBytes+int64(len(data)) })
-	return data, err
+	return data, asOutage(err)
 }
