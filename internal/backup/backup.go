@@ -60,14 +60,31 @@ func Run(ctx context.Context, config Config) (Report, error) {
 		return Report{}, err
 	}
 	defer dir.close()
-	unlock, err := etcdcopy.LockCollection(ctx, config.Etcd)
-	if err != nil {
-		return Report{}, err
+	// What was collected while the lock had lapsed is no loss, and a later snapshot does not need it. The copy is kept for that.
+	const rounds = 3
+	for round := 1; ; round++ {
+		lock, err := etcdcopy.LockCollection(ctx, config.Etcd)
+		if err != nil {
+			return Report{}, err
+		}
+		report, err := runLocked(ctx, config, dir, lock)
+		lapsed := lock.HasLapsed()
+		lock.Unlock(ctx)
+		switch {
+		case !errors.Is(err, errLacksData) || !lapsed:
+			return report, err
+		case round == rounds:
+			return report, errors.New("etcd was out of reach again and again, so the lock on collection lapsed, and packs were collected before they were copied; run the backup again")
+		}
+		fmt.Fprintln(config.Progress, "The lock on collection has lapsed while etcd was out of reach. Starting again, with what has been copied.")
 	}
-	defer unlock()
+}
 
+var errLacksData = errors.New("the store lacks data that etcd's records need, or has it damaged; check --store, and run `forkyard fsck`")
+
+func runLocked(ctx context.Context, config Config, dir *directory, lock *etcdcopy.Lock) (Report, error) {
 	fmt.Fprintln(config.Progress, "Saving etcd.")
-	if err := etcdcopy.Save(ctx, config.Etcd, dir.path(draftFile)); err != nil {
+	if err := lock.Save(ctx, dir.path(draftFile)); err != nil {
 		return Report{}, err
 	}
 	records, err := etcdcopy.Open(ctx, dir.path(draftFile))
@@ -241,8 +258,7 @@ func (b *backup) check(ctx context.Context) error {
 		}
 		if len(again) == 0 {
 			const shown = 10
-			return fmt.Errorf("the store lacks data that etcd's records need, or has it damaged; check --store, and run `forkyard fsck`:\n%s",
-				strings.Join(findings[:min(len(findings), shown)], "\n"))
+			return fmt.Errorf("%w:\n%s", errLacksData, strings.Join(findings[:min(len(findings), shown)], "\n"))
 		}
 		fmt.Fprintf(b.progress, "Copying %d packs again, which failed the check.\n", len(again))
 		if err := b.copyPacks(ctx, slices.Collect(maps.Keys(again))); err != nil {

@@ -67,6 +67,27 @@ type savedEtcd struct {
 	keys  []string // sorted
 }
 
+// lastRevision returns that of the last write in a file that etcd has saved.
+func lastRevision(file string) (rev int64, err error) {
+	if err := verifyChecksum(file); err != nil {
+		return 0, err
+	}
+	db, err := bbolt.Open(file, 0o400, &bbolt.Options{ReadOnly: true})
+	if err != nil {
+		return 0, err
+	}
+	defer db.Close()
+	err = db.View(func(tx *bbolt.Tx) error {
+		if history := tx.Bucket(schema.Key.Name()); history != nil {
+			if last, _ := history.Cursor().Last(); last != nil {
+				rev = mvcc.BytesToRev(last).Main
+			}
+		}
+		return nil
+	})
+	return rev, err
+}
+
 func loadSnapshot(file string) (*savedEtcd, error) {
 	db, err := bbolt.Open(file, 0o400, &bbolt.Options{ReadOnly: true})
 	if err != nil {

@@ -7,7 +7,6 @@ import (
 	"errors"
 	"fmt"
 	"os"
-	"strconv"
 	"time"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
@@ -32,72 +31,40 @@ func clientConfig(config ledger.Config) (c clientv3.Config, err error) {
 	return c, err
 }
 
-// LockCollection stops collection and compaction until unlock is called, or this process ends. Each backup has a key of its own, so it
-// neither releases nor depends on another backup's lock, or an operator's `gc --hold`.
-func LockCollection(ctx context.Context, access ledger.Config) (unlock func(), err error) {
-	config, err := clientConfig(access)
-	if err != nil {
-		return nil, err
-	}
-	var etcd *clientv3.Client
-	var lease clientv3.LeaseID
-	err = atSomeMember(ctx, config, func(member clientv3.Config) error {
-		return withClient(ctx, member, func(ctx context.Context, c *clientv3.Client) error {
-			granted, err := c.Grant(ctx, int64(lockLease.Seconds()))
-			if err != nil {
-				return err
-			}
-			lease = granted.ID
-			_, err = c.Put(ctx, ledger.BackupPrefix+strconv.FormatInt(int64(lease), 16), "", clientv3.WithLease(lease))
-			return err
-		})
-	})
-	if err == nil {
-		etcd, err = clientv3.New(config)
-	}
-	if err != nil {
-		return nil, fmt.Errorf("locking collection: %w", err)
-	}
-	// The client's own KeepAlive gives up during an outage of etcd, although etcd then extends every lease.
-	renewing, stop := context.WithCancel(context.WithoutCancel(ctx))
-	go func() {
-		for renewing.Err() == nil {
-			round, cancel := context.WithTimeout(renewing, lockLease/8)
-			_, _ = etcd.KeepAliveOnce(round, lease) // if the lock is lost and a pack with it, the check fails
-			<-round.Done()
-			cancel()
+// Save writes a snapshot that has every write which was acknowledged before the lock was taken.
+func (l *Lock) Save(ctx context.Context, file string) (err error) {
+	// One address may lead each connection to another member.
+	const tries = 3
+	for range tries {
+		if err = atSomeMember(ctx, l.config, func(member clientv3.Config) error { return l.saveFrom(ctx, member, file) }); !errors.Is(err, errBehind) {
+			break
 		}
-	}()
-	return func() {
-		stop()
-		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), lockLease/3)
-		defer cancel()
-		_, _ = etcd.Revoke(ctx, lease) // or else it expires
-		_ = etcd.Close()
-	}, nil
-}
-
-// Save writes a snapshot that has every write which was acknowledged before the call.
-func Save(ctx context.Context, access ledger.Config, file string) error {
-	config, err := clientConfig(access)
-	if err != nil {
-		return err
 	}
-	err = atSomeMember(ctx, config, func(member clientv3.Config) error {
-		// A member sends what it has, however old. It answers a linearizable read only once it has caught up.
-		err := withClient(ctx, member, func(ctx context.Context, c *clientv3.Client) error {
-			_, err := c.Get(ctx, ledger.BackupPrefix)
-			return err
-		})
-		if err == nil {
-			_, err = snapshot.SaveWithVersion(ctx, zap.NewNop(), member, file)
-		}
-		return err
-	})
 	if err != nil {
 		return fmt.Errorf("saving etcd: %w", err)
 	}
 	return nil
+}
+
+var errBehind = errors.New("it has sent a snapshot that lacks the latest writes, so it is cut off or behind; give --etcd every member's own URL")
+
+func (l *Lock) saveFrom(ctx context.Context, member clientv3.Config, file string) error {
+	// A member sends what it has, however old. It answers a linearizable read only once it has caught up.
+	err := withClient(ctx, member, func(ctx context.Context, c *clientv3.Client) error {
+		_, err := c.Get(ctx, ledger.BackupPrefix)
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	if _, err := snapshot.SaveWithVersion(ctx, zap.NewNop(), member, file); err != nil {
+		return err
+	}
+	rev, err := lastRevision(file)
+	if err == nil && rev < l.rev {
+		return errBehind
+	}
+	return err
 }
 
 // atSomeMember tries the members in turn, until do succeeds with one.
