@@ -39,11 +39,19 @@ func (w waiter) await(ctx context.Context, record *ledger.Sandbox) error {
 	return reason
 }
 
+// knownHold returns the sandbox's record if other calls have lately found it held, and otherwise nil.
+func (w waiter) knownHold() *ledger.Sandbox {
+	if record := w.records.Recall(w.target.GetSandbox()); record != nil && record.OnHold {
+		return record
+	}
+	return nil
+}
+
 // awaitKnownHold is await for a sandbox that is known to be held, so that a try that repeats another needs no read of its own.
 // That knowledge may be old, so a call that cannot wait until it is checked does without.
 func (w waiter) awaitKnownHold(ctx context.Context) error {
-	record := w.records.Recall(w.target.Sandbox)
-	if record == nil || !record.OnHold || record.Check(w.target.Generation) != nil {
+	record := w.knownHold()
+	if record == nil || record.Check(w.target.Generation) != nil {
 		return nil
 	}
 	if end, _ := w.limit(ctx, record); time.Until(end) < 2*lostAfter {

@@ -45,13 +45,14 @@ func (g guest) Exec(ctx context.Context, req *api.ExecRequest, out *connect.Serv
 	pin := func() {}
 	if req.Target.GetKey() != "" && !req.CheckKey {
 		pin = func() { g.pin(ctx, req.Target) }
+		g.pinEarly(ctx, req.Target)
 	}
 	if req.CheckKey {
 		if err := g.pinOwnKey(ctx, req.Target); err != nil {
 			return err
 		}
 	}
-	if pin(); req.Target != nil && req.Target.Key == "" {
+	if req.Target != nil && req.Target.Key == "" {
 		req.Target.Key = newKey() // so that we can follow the command if its sandbox moves
 	}
 	if err := checkLabels(req.SnapshotLabels); err != nil {

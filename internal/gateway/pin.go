@@ -22,6 +22,13 @@ func (g *Gateway) pin(ctx context.Context, target *api.Target) {
 	g.pinWith(ctx, target, g.generationOf)
 }
 
+// pinEarly is for a call that is pinned again just before it reaches a host. Each try at a held sandbox would cost etcd a read and a write.
+func (g guest) pinEarly(ctx context.Context, target *api.Target) {
+	if (waiter{records: g.watcher, target: target}).knownHold() == nil {
+		g.pin(ctx, target)
+	}
+}
+
 // pinOwnKey is pin for a command whose key a user has chosen. That is meant to run anew once the command has been undone,
 // so only a ticket can tell a new call from a delayed retry.
 func (g *Gateway) pinOwnKey(ctx context.Context, target *api.Target) (refusal error) {
@@ -76,7 +83,7 @@ func (g *Gateway) generationOf(ctx context.Context, target *api.Target) uint64 {
 
 // change is ask for a call that changes a sandbox.
 func (g guest) change(ctx context.Context, target *api.Target, call func(context.Context, *peer) (*api.GuestResponse, error)) (*api.GuestResponse, error) {
-	g.pin(ctx, target)
+	g.pinEarly(ctx, target)
 	return ask(ctx, g.Gateway, target, func(ctx context.Context, p *peer) (*api.GuestResponse, error) {
 		g.pin(ctx, target) // etcd may be back
 		return call(ctx, p)

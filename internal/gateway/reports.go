@@ -22,7 +22,7 @@ func (r reports) GetReport(ctx context.Context, req *api.ReportRequest) (*api.Re
 		return nil, err
 	}
 	var mu sync.Mutex
-	var gaps []string
+	gaps := r.absent(ctx)
 	sheet := accounts.New(req.By)
 	all, ctx := errgroup.WithContext(ctx)
 	all.SetLimit(pastLogsAtOnce)
@@ -36,7 +36,7 @@ func (r reports) GetReport(ctx context.Context, req *api.ReportRequest) (*api.Re
 			mu.Lock()
 			defer mu.Unlock()
 			if gap != "" {
-				gaps = append(gaps, fmt.Sprintf("What ran on %s is missing, as %s.", host.Name, gap))
+				gaps = append(gaps, describeGap(host.Name, gap))
 			}
 			return sheet.Add(logs)
 		})
@@ -50,6 +50,27 @@ func (r reports) GetReport(ctx context.Context, req *api.ReportRequest) (*api.Re
 		res.Gaps = gaps
 	}
 	return res, err
+}
+
+func describeGap(host, why string) string {
+	return fmt.Sprintf("What ran on %s is missing, as %s.", host, why)
+}
+
+// absent returns the gaps of the hosts that are no longer members.
+func (r reports) absent(ctx context.Context) (gaps []string) {
+	for _, name := range r.gateway.members.Missing() {
+		gaps = append(gaps, describeGap(name, "it is dead"))
+	}
+	ctx, cancel := context.WithTimeout(ctx, lostAfter)
+	defer cancel()
+	departed, err := r.gateway.members.Departed(ctx)
+	if err != nil {
+		return append(gaps, describeGap("any host that has stopped", "etcd has not answered"))
+	}
+	for _, name := range departed {
+		gaps = append(gaps, describeGap(name, "it has stopped"))
+	}
+	return gaps
 }
 
 func (r reports) ask(ctx context.Context, host ledger.Status, req *api.ReportRequest) (logs []*api.PastLog, gap string) {

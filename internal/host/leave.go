@@ -111,7 +111,7 @@ func (h *Host) retire() {
 	err := h.given.Ceiling.Kill(ctx)
 	if err == nil {
 		_ = h.ledger.Renew(ctx, h.self, h.reportedLoad()) // it publishes the last save, and the retirement reports an etcd that is away
-		err = h.ledger.Retire(ctx, h.self.ID)
+		err = h.self.Depart(ctx, h.ledger)
 	}
 	if err != nil {
 		slog.Warn("cannot retire; a janitor will fence this incarnation", "error", err)

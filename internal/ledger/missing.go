@@ -26,6 +26,7 @@ func (l *Ledger) ForgetHost(ctx context.Context, name, once string) error {
 	ch := &change{hints: []string{rosterKey}}
 	ch.spend(once, nil)
 	ch.delete(missingPrefix + name)
+	ch.delete(departedPrefix + name)
 	_, err := l.conn.apply(ctx, ch)
 	return err
 }

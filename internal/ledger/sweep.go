@@ -68,6 +68,7 @@ func (l *Ledger) Tidy(ctx context.Context, clock Clock) error {
 	return errors.Join(
 		l.Uploads.closeOrphanedUploads(ctx),
 		l.removeStamps(ctx),
+		l.conn.forgetDepartures(ctx, clock),
 		l.conn.removeRefusals(ctx),
 		l.conn.sweep(ctx, kv.Prefix(shrunkPrefix).Keys(), func(hints []kv.Pair) error {
 			return inChunks(ctx, hints, kv.MaxOps/2, func(ctx context.Context, _ int, hints []kv.Pair) error {

@@ -5,7 +5,9 @@ import (
 	"net/http"
 	"net/http/pprof"
 	"path"
+	"slices"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"connectrpc.com/connect"
@@ -56,9 +58,34 @@ func Health(healthy func() error) http.Handler {
 // meter is an interceptor that feeds the histograms.
 type meter struct{}
 
-func observeCall(spec connect.Spec, began time.Time, err error) {
+// A tally has the worst failure among the outcomes of a batch, which itself succeeds.
+type tally struct{ worst atomic.Pointer[api.Failure] }
+
+func (t *tally) add(message any) {
+	batch, ok := message.(interface{ GetOutcomes() []*api.Outcome })
+	if !ok {
+		return
+	}
+	for _, outcome := range batch.GetOutcomes() {
+		if gravity(outcome.GetFailure()) > gravity(t.worst.Load()) {
+			t.worst.Store(outcome.Failure)
+		}
+	}
+}
+
+// gravity puts first the failures on which operators alert. One that has moved is only asked for elsewhere.
+func gravity(failure *api.Failure) int {
+	if failure == nil || failure.Kind == api.Moved {
+		return 0
+	}
+	return 2 + slices.Index([]api.Failure_Kind{api.Refused, api.SandboxLost, api.Corrupt}, failure.Kind)
+}
+
+func (t *tally) observeCall(spec connect.Spec, began time.Time, err error) {
 	outcome := "ok"
-	if err != nil {
+	if worst := t.worst.Load(); worst != nil && (err == nil || gravity(worst) > gravity(api.FailureOf(err))) {
+		outcome = strings.ToLower(worst.Kind.String())
+	} else if err != nil {
 		outcome = strings.ToLower(api.KindOf(err).String())
 	}
 	callSeconds.WithLabelValues(path.Base(spec.Procedure), outcome).Observe(time.Since(began).Seconds())
@@ -95,9 +122,12 @@ func (meter) WrapUnary(next connect.UnaryFunc) connect.UnaryFunc {
 	return func(ctx context.Context, req connect.AnyRequest) (connect.AnyResponse, error) {
 		began := time.Now()
 		res, err := next(ctx, req)
-		if observeCall(req.Spec(), began, err); err == nil {
+		var outcomes tally
+		if err == nil {
+			outcomes.add(res.Any())
 			observePhases(req.Spec(), res.Any())
 		}
+		outcomes.observeCall(req.Spec(), began, err)
 		return res, err
 	}
 }
@@ -109,15 +139,20 @@ func (meter) WrapStreamingClient(next connect.StreamingClientFunc) connect.Strea
 func (meter) WrapStreamingHandler(next connect.StreamingHandlerFunc) connect.StreamingHandlerFunc {
 	return func(ctx context.Context, conn connect.StreamingHandlerConn) error {
 		began := time.Now()
-		err := next(ctx, meteredConn{conn})
-		observeCall(conn.Spec(), began, err)
+		metered := &meteredConn{StreamingHandlerConn: conn}
+		err := next(ctx, metered)
+		metered.observeCall(conn.Spec(), began, err)
 		return err
 	}
 }
 
-type meteredConn struct{ connect.StreamingHandlerConn }
+type meteredConn struct {
+	connect.StreamingHandlerConn
+	tally
+}
 
-func (c meteredConn) Send(message any) error {
+func (c *meteredConn) Send(message any) error {
+	c.add(message)
 	observePhases(c.Spec(), message)
 	return c.StreamingHandlerConn.Send(message)
 }

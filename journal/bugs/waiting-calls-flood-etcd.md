@@ -7,7 +7,7 @@
 **Cause.** Each waiting call read its record in a loop, 1.15 times a second. Nothing bounded those reads, and each was repeated after 1 s without an answer, so the gateways had 26,000 open.
 
 **Fix.** A waiting call reads nothing. One loop for each gateway (`ledger/watcher.go`) reads the stamps of the shards that have waiters, and rereads records only where a stamp has changed.
-It rests nine times as long as it works. The next try of a call finds its sandbox's record there, and so needs no read either. A resume through the same gateway wakes its waiters at once.
+It rests nine times as long as it works. The next try of a call finds its sandbox's record there, and so needs no read either. One by id alone notes its generation only once the hold has ended. A resume through the same gateway wakes its waiters at once.
 
 A process now has at most 16 reads of single sandboxes open, and those that wait share a transaction, 63 at a time (`ledger/single_reads.go`). Batches, listings and reads of snapshots have 64 places of their own.
 
