@@ -443,7 +443,9 @@ type ComposeService_HealthCheck struct {
 	Test    []string             `protobuf:"bytes,1,rep,name=test,proto3" json:"test,omitempty"`
 	Timeout *durationpb.Duration `protobuf:"bytes,2,opt,name=timeout,proto3" json:"timeout,omitempty"`
 	// How long Docker would wait for it to pass.
-	Patience      *durationpb.Duration `protobuf:"bytes,3,opt,name=patience,proto3" json:"patience,omitempty"`
+	Patience *durationpb.Duration `protobuf:"bytes,3,opt,name=patience,proto3" json:"patience,omitempty"`
+	// Those that the file sets, and so takes over from the image. The two above have Docker's defaults for the others.
+	Times         *HealthTimes `protobuf:"bytes,4,opt,name=times,proto3" json:"times,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -499,6 +501,13 @@ func (x *ComposeService_HealthCheck) GetPatience() *durationpb.Duration {
 	return nil
 }
 
+func (x *ComposeService_HealthCheck) GetTimes() *HealthTimes {
+	if x != nil {
+		return x.Times
+	}
+	return nil
+}
+
 var File_api_compose_proto protoreflect.FileDescriptor
 
 const file_api_compose_proto_rawDesc = "" +
@@ -519,7 +528,7 @@ const file_api_compose_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"a\n" +
 	"\x0eComposeProject\x127\n" +
 	"\bservices\x18\x01 \x03(\v2\x1b.forkyard.v1.ComposeServiceR\bservices\x12\x16\n" +
-	"\x06wanted\x18\x02 \x03(\tR\x06wanted\"\xa8\x06\n" +
+	"\x06wanted\x18\x02 \x03(\tR\x06wanted\"\xd8\x06\n" +
 	"\x0eComposeService\x124\n" +
 	"\tcontainer\x18\x01 \x01(\v2\x16.forkyard.v1.ContainerR\tcontainer\x127\n" +
 	"\x05build\x18\x02 \x01(\v2!.forkyard.v1.ComposeService.BuildR\x05build\x12A\n" +
@@ -542,11 +551,12 @@ const file_api_compose_proto_rawDesc = "" +
 	"\x06target\x18\x04 \x01(\tR\x06target\x1a7\n" +
 	"\tArgsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\x1a\x8d\x01\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\x1a\xbd\x01\n" +
 	"\vHealthCheck\x12\x12\n" +
 	"\x04test\x18\x01 \x03(\tR\x04test\x123\n" +
 	"\atimeout\x18\x02 \x01(\v2\x19.google.protobuf.DurationR\atimeout\x125\n" +
-	"\bpatience\x18\x03 \x01(\v2\x19.google.protobuf.DurationR\bpatience\"o\n" +
+	"\bpatience\x18\x03 \x01(\v2\x19.google.protobuf.DurationR\bpatience\x12.\n" +
+	"\x05times\x18\x04 \x01(\v2\x18.forkyard.v1.HealthTimesR\x05times\"o\n" +
 	"\tUpRequest\x12+\n" +
 	"\x06target\x18\x01 \x01(\v2\x13.forkyard.v1.TargetR\x06target\x12!\n" +
 	"\fonly_checked\x18\x02 \x01(\bR\vonlyChecked\x12\x12\n" +
@@ -583,8 +593,9 @@ var file_api_compose_proto_goTypes = []any{
 	(*Container)(nil),                  // 10: forkyard.v1.Container
 	(*Target)(nil),                     // 11: forkyard.v1.Target
 	(*durationpb.Duration)(nil),        // 12: google.protobuf.Duration
-	(*Spec)(nil),                       // 13: forkyard.v1.Spec
-	(*Empty)(nil),                      // 14: forkyard.v1.Empty
+	(*HealthTimes)(nil),                // 13: forkyard.v1.HealthTimes
+	(*Spec)(nil),                       // 14: forkyard.v1.Spec
+	(*Empty)(nil),                      // 15: forkyard.v1.Empty
 }
 var file_api_compose_proto_depIdxs = []int32{
 	4,  // 0: forkyard.v1.ReadComposeRequest.files:type_name -> forkyard.v1.ReadComposeRequest.FilesEntry
@@ -599,17 +610,18 @@ var file_api_compose_proto_depIdxs = []int32{
 	9,  // 9: forkyard.v1.ComposeService.Build.args:type_name -> forkyard.v1.ComposeService.Build.ArgsEntry
 	12, // 10: forkyard.v1.ComposeService.HealthCheck.timeout:type_name -> google.protobuf.Duration
 	12, // 11: forkyard.v1.ComposeService.HealthCheck.patience:type_name -> google.protobuf.Duration
-	0,  // 12: forkyard.v1.Compose.Read:input_type -> forkyard.v1.ReadComposeRequest
-	1,  // 13: forkyard.v1.Compose.Resolve:input_type -> forkyard.v1.ComposeProject
-	3,  // 14: forkyard.v1.Compose.Up:input_type -> forkyard.v1.UpRequest
-	1,  // 15: forkyard.v1.Compose.Read:output_type -> forkyard.v1.ComposeProject
-	13, // 16: forkyard.v1.Compose.Resolve:output_type -> forkyard.v1.Spec
-	14, // 17: forkyard.v1.Compose.Up:output_type -> forkyard.v1.Empty
-	15, // [15:18] is the sub-list for method output_type
-	12, // [12:15] is the sub-list for method input_type
-	12, // [12:12] is the sub-list for extension type_name
-	12, // [12:12] is the sub-list for extension extendee
-	0,  // [0:12] is the sub-list for field type_name
+	13, // 12: forkyard.v1.ComposeService.HealthCheck.times:type_name -> forkyard.v1.HealthTimes
+	0,  // 13: forkyard.v1.Compose.Read:input_type -> forkyard.v1.ReadComposeRequest
+	1,  // 14: forkyard.v1.Compose.Resolve:input_type -> forkyard.v1.ComposeProject
+	3,  // 15: forkyard.v1.Compose.Up:input_type -> forkyard.v1.UpRequest
+	1,  // 16: forkyard.v1.Compose.Read:output_type -> forkyard.v1.ComposeProject
+	14, // 17: forkyard.v1.Compose.Resolve:output_type -> forkyard.v1.Spec
+	15, // 18: forkyard.v1.Compose.Up:output_type -> forkyard.v1.Empty
+	16, // [16:19] is the sub-list for method output_type
+	13, // [13:16] is the sub-list for method input_type
+	13, // [13:13] is the sub-list for extension type_name
+	13, // [13:13] is the sub-list for extension extendee
+	0,  // [0:13] is the sub-list for field type_name
 }
 
 func init() { file_api_compose_proto_init() }

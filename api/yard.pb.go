@@ -292,7 +292,7 @@ func (x Sandbox_State) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Sandbox_State.Descriptor instead.
 func (Sandbox_State) EnumDescriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{18, 0}
+	return file_api_yard_proto_rawDescGZIP(), []int{19, 0}
 }
 
 type Change_Kind int32
@@ -344,7 +344,7 @@ func (x Change_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Change_Kind.Descriptor instead.
 func (Change_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{46, 0}
+	return file_api_yard_proto_rawDescGZIP(), []int{47, 0}
 }
 
 // Links says what becomes of a link that is where a directory is needed, or at `path`.
@@ -397,7 +397,7 @@ func (x WriteArchiveRequest_Links) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use WriteArchiveRequest_Links.Descriptor instead.
 func (WriteArchiveRequest_Links) EnumDescriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{90, 0}
+	return file_api_yard_proto_rawDescGZIP(), []int{91, 0}
 }
 
 type Empty struct {
@@ -1509,8 +1509,10 @@ type ContainerStatus struct {
 	Command  string `protobuf:"bytes,3,opt,name=command,proto3" json:"command,omitempty"`
 	ExitCode int32  `protobuf:"varint,4,opt,name=exit_code,json=exitCode,proto3" json:"exit_code,omitempty"`
 	// The end of that command's two outputs.
-	Output        string `protobuf:"bytes,5,opt,name=output,proto3" json:"output,omitempty"`
-	Restarts      uint32 `protobuf:"varint,6,opt,name=restarts,proto3" json:"restarts,omitempty"`
+	Output   string `protobuf:"bytes,5,opt,name=output,proto3" json:"output,omitempty"`
+	Restarts uint32 `protobuf:"varint,6,opt,name=restarts,proto3" json:"restarts,omitempty"`
+	// How long its main command has been running, by the sandbox's monotonic clock.
+	RunningMs     uint64 `protobuf:"varint,330,opt,name=running_ms,json=runningMs,proto3" json:"running_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1583,6 +1585,13 @@ func (x *ContainerStatus) GetOutput() string {
 func (x *ContainerStatus) GetRestarts() uint32 {
 	if x != nil {
 		return x.Restarts
+	}
+	return 0
+}
+
+func (x *ContainerStatus) GetRunningMs() uint64 {
+	if x != nil {
+		return x.RunningMs
 	}
 	return 0
 }
@@ -1814,7 +1823,9 @@ type Startup struct {
 	Shell      []string `protobuf:"bytes,6,rep,name=shell,proto3" json:"shell,omitempty"`
 	HasOnBuild bool     `protobuf:"varint,7,opt,name=has_on_build,json=hasOnBuild,proto3" json:"has_on_build,omitempty"`
 	// Its STOPSIGNAL, which is kept from level 3 on.
-	StopSignal    string `protobuf:"bytes,180,opt,name=stop_signal,json=stopSignal,proto3" json:"stop_signal,omitempty"`
+	StopSignal string `protobuf:"bytes,180,opt,name=stop_signal,json=stopSignal,proto3" json:"stop_signal,omitempty"`
+	// From level 5: the settings from which its health check's timeout and patience come.
+	HealthTimes   *HealthTimes `protobuf:"bytes,330,opt,name=health_times,json=healthTimes,proto3" json:"health_times,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1905,6 +1916,90 @@ func (x *Startup) GetStopSignal() string {
 	return ""
 }
 
+func (x *Startup) GetHealthTimes() *HealthTimes {
+	if x != nil {
+		return x.HealthTimes
+	}
+	return nil
+}
+
+// HealthTimes are the settings of a health check. Zero leaves one to Docker's default.
+type HealthTimes struct {
+	state           protoimpl.MessageState `protogen:"open.v1"`
+	IntervalMs      uint32                 `protobuf:"varint,1,opt,name=interval_ms,json=intervalMs,proto3" json:"interval_ms,omitempty"`
+	TimeoutMs       uint32                 `protobuf:"varint,2,opt,name=timeout_ms,json=timeoutMs,proto3" json:"timeout_ms,omitempty"`
+	StartPeriodMs   uint32                 `protobuf:"varint,3,opt,name=start_period_ms,json=startPeriodMs,proto3" json:"start_period_ms,omitempty"`
+	StartIntervalMs uint32                 `protobuf:"varint,4,opt,name=start_interval_ms,json=startIntervalMs,proto3" json:"start_interval_ms,omitempty"`
+	Retries         uint32                 `protobuf:"varint,5,opt,name=retries,proto3" json:"retries,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *HealthTimes) Reset() {
+	*x = HealthTimes{}
+	mi := &file_api_yard_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *HealthTimes) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*HealthTimes) ProtoMessage() {}
+
+func (x *HealthTimes) ProtoReflect() protoreflect.Message {
+	mi := &file_api_yard_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use HealthTimes.ProtoReflect.Descriptor instead.
+func (*HealthTimes) Descriptor() ([]byte, []int) {
+	return file_api_yard_proto_rawDescGZIP(), []int{18}
+}
+
+func (x *HealthTimes) GetIntervalMs() uint32 {
+	if x != nil {
+		return x.IntervalMs
+	}
+	return 0
+}
+
+func (x *HealthTimes) GetTimeoutMs() uint32 {
+	if x != nil {
+		return x.TimeoutMs
+	}
+	return 0
+}
+
+func (x *HealthTimes) GetStartPeriodMs() uint32 {
+	if x != nil {
+		return x.StartPeriodMs
+	}
+	return 0
+}
+
+func (x *HealthTimes) GetStartIntervalMs() uint32 {
+	if x != nil {
+		return x.StartIntervalMs
+	}
+	return 0
+}
+
+func (x *HealthTimes) GetRetries() uint32 {
+	if x != nil {
+		return x.Retries
+	}
+	return 0
+}
+
 type Sandbox struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Id    string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -1935,7 +2030,7 @@ type Sandbox struct {
 
 func (x *Sandbox) Reset() {
 	*x = Sandbox{}
-	mi := &file_api_yard_proto_msgTypes[18]
+	mi := &file_api_yard_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1947,7 +2042,7 @@ func (x *Sandbox) String() string {
 func (*Sandbox) ProtoMessage() {}
 
 func (x *Sandbox) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[18]
+	mi := &file_api_yard_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1960,7 +2055,7 @@ func (x *Sandbox) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Sandbox.ProtoReflect.Descriptor instead.
 func (*Sandbox) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{18}
+	return file_api_yard_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Sandbox) GetId() string {
@@ -2092,7 +2187,7 @@ type Usage struct {
 
 func (x *Usage) Reset() {
 	*x = Usage{}
-	mi := &file_api_yard_proto_msgTypes[19]
+	mi := &file_api_yard_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2104,7 +2199,7 @@ func (x *Usage) String() string {
 func (*Usage) ProtoMessage() {}
 
 func (x *Usage) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[19]
+	mi := &file_api_yard_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2117,7 +2212,7 @@ func (x *Usage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Usage.ProtoReflect.Descriptor instead.
 func (*Usage) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{19}
+	return file_api_yard_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Usage) GetParked() bool {
@@ -2221,7 +2316,7 @@ type Snapshot struct {
 
 func (x *Snapshot) Reset() {
 	*x = Snapshot{}
-	mi := &file_api_yard_proto_msgTypes[20]
+	mi := &file_api_yard_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2233,7 +2328,7 @@ func (x *Snapshot) String() string {
 func (*Snapshot) ProtoMessage() {}
 
 func (x *Snapshot) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[20]
+	mi := &file_api_yard_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2246,7 +2341,7 @@ func (x *Snapshot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Snapshot.ProtoReflect.Descriptor instead.
 func (*Snapshot) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{20}
+	return file_api_yard_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Snapshot) GetId() string {
@@ -2348,7 +2443,7 @@ type Image struct {
 
 func (x *Image) Reset() {
 	*x = Image{}
-	mi := &file_api_yard_proto_msgTypes[21]
+	mi := &file_api_yard_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2360,7 +2455,7 @@ func (x *Image) String() string {
 func (*Image) ProtoMessage() {}
 
 func (x *Image) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[21]
+	mi := &file_api_yard_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2373,7 +2468,7 @@ func (x *Image) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Image.ProtoReflect.Descriptor instead.
 func (*Image) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{21}
+	return file_api_yard_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Image) GetName() string {
@@ -2443,7 +2538,7 @@ type Target struct {
 
 func (x *Target) Reset() {
 	*x = Target{}
-	mi := &file_api_yard_proto_msgTypes[22]
+	mi := &file_api_yard_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2455,7 +2550,7 @@ func (x *Target) String() string {
 func (*Target) ProtoMessage() {}
 
 func (x *Target) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[22]
+	mi := &file_api_yard_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2468,7 +2563,7 @@ func (x *Target) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Target.ProtoReflect.Descriptor instead.
 func (*Target) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{22}
+	return file_api_yard_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Target) GetSandbox() string {
@@ -2535,7 +2630,7 @@ type GetRequest struct {
 
 func (x *GetRequest) Reset() {
 	*x = GetRequest{}
-	mi := &file_api_yard_proto_msgTypes[23]
+	mi := &file_api_yard_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2547,7 +2642,7 @@ func (x *GetRequest) String() string {
 func (*GetRequest) ProtoMessage() {}
 
 func (x *GetRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[23]
+	mi := &file_api_yard_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2560,7 +2655,7 @@ func (x *GetRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRequest.ProtoReflect.Descriptor instead.
 func (*GetRequest) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{23}
+	return file_api_yard_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *GetRequest) GetId() string {
@@ -2631,7 +2726,7 @@ type ForkRequest struct {
 
 func (x *ForkRequest) Reset() {
 	*x = ForkRequest{}
-	mi := &file_api_yard_proto_msgTypes[24]
+	mi := &file_api_yard_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2643,7 +2738,7 @@ func (x *ForkRequest) String() string {
 func (*ForkRequest) ProtoMessage() {}
 
 func (x *ForkRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[24]
+	mi := &file_api_yard_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2656,7 +2751,7 @@ func (x *ForkRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForkRequest.ProtoReflect.Descriptor instead.
 func (*ForkRequest) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{24}
+	return file_api_yard_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *ForkRequest) GetKey() string {
@@ -2824,7 +2919,7 @@ type Replaced struct {
 
 func (x *Replaced) Reset() {
 	*x = Replaced{}
-	mi := &file_api_yard_proto_msgTypes[25]
+	mi := &file_api_yard_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2836,7 +2931,7 @@ func (x *Replaced) String() string {
 func (*Replaced) ProtoMessage() {}
 
 func (x *Replaced) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[25]
+	mi := &file_api_yard_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2849,7 +2944,7 @@ func (x *Replaced) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Replaced.ProtoReflect.Descriptor instead.
 func (*Replaced) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{25}
+	return file_api_yard_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Replaced) GetSandbox() string {
@@ -2891,7 +2986,7 @@ type Silence struct {
 
 func (x *Silence) Reset() {
 	*x = Silence{}
-	mi := &file_api_yard_proto_msgTypes[26]
+	mi := &file_api_yard_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2903,7 +2998,7 @@ func (x *Silence) String() string {
 func (*Silence) ProtoMessage() {}
 
 func (x *Silence) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[26]
+	mi := &file_api_yard_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2916,7 +3011,7 @@ func (x *Silence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Silence.ProtoReflect.Descriptor instead.
 func (*Silence) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{26}
+	return file_api_yard_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Silence) GetSandboxes() []string {
@@ -2952,7 +3047,7 @@ type Graft struct {
 
 func (x *Graft) Reset() {
 	*x = Graft{}
-	mi := &file_api_yard_proto_msgTypes[27]
+	mi := &file_api_yard_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2964,7 +3059,7 @@ func (x *Graft) String() string {
 func (*Graft) ProtoMessage() {}
 
 func (x *Graft) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[27]
+	mi := &file_api_yard_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2977,7 +3072,7 @@ func (x *Graft) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Graft.ProtoReflect.Descriptor instead.
 func (*Graft) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{27}
+	return file_api_yard_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Graft) GetPath() string {
@@ -3052,7 +3147,7 @@ type DeleteSnapshotsRequest struct {
 
 func (x *DeleteSnapshotsRequest) Reset() {
 	*x = DeleteSnapshotsRequest{}
-	mi := &file_api_yard_proto_msgTypes[28]
+	mi := &file_api_yard_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3064,7 +3159,7 @@ func (x *DeleteSnapshotsRequest) String() string {
 func (*DeleteSnapshotsRequest) ProtoMessage() {}
 
 func (x *DeleteSnapshotsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[28]
+	mi := &file_api_yard_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3077,7 +3172,7 @@ func (x *DeleteSnapshotsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteSnapshotsRequest.ProtoReflect.Descriptor instead.
 func (*DeleteSnapshotsRequest) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{28}
+	return file_api_yard_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *DeleteSnapshotsRequest) GetLabels() map[string]string {
@@ -3103,7 +3198,7 @@ type DeleteSnapshotsResponse struct {
 
 func (x *DeleteSnapshotsResponse) Reset() {
 	*x = DeleteSnapshotsResponse{}
-	mi := &file_api_yard_proto_msgTypes[29]
+	mi := &file_api_yard_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3115,7 +3210,7 @@ func (x *DeleteSnapshotsResponse) String() string {
 func (*DeleteSnapshotsResponse) ProtoMessage() {}
 
 func (x *DeleteSnapshotsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[29]
+	mi := &file_api_yard_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3128,7 +3223,7 @@ func (x *DeleteSnapshotsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteSnapshotsResponse.ProtoReflect.Descriptor instead.
 func (*DeleteSnapshotsResponse) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{29}
+	return file_api_yard_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *DeleteSnapshotsResponse) GetMore() bool {
@@ -3154,7 +3249,7 @@ type RenewRunRequest struct {
 
 func (x *RenewRunRequest) Reset() {
 	*x = RenewRunRequest{}
-	mi := &file_api_yard_proto_msgTypes[30]
+	mi := &file_api_yard_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3166,7 +3261,7 @@ func (x *RenewRunRequest) String() string {
 func (*RenewRunRequest) ProtoMessage() {}
 
 func (x *RenewRunRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[30]
+	mi := &file_api_yard_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3179,7 +3274,7 @@ func (x *RenewRunRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RenewRunRequest.ProtoReflect.Descriptor instead.
 func (*RenewRunRequest) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{30}
+	return file_api_yard_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *RenewRunRequest) GetName() string {
@@ -3230,7 +3325,7 @@ type Renewal struct {
 
 func (x *Renewal) Reset() {
 	*x = Renewal{}
-	mi := &file_api_yard_proto_msgTypes[31]
+	mi := &file_api_yard_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3242,7 +3337,7 @@ func (x *Renewal) String() string {
 func (*Renewal) ProtoMessage() {}
 
 func (x *Renewal) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[31]
+	mi := &file_api_yard_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3255,7 +3350,7 @@ func (x *Renewal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Renewal.ProtoReflect.Descriptor instead.
 func (*Renewal) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{31}
+	return file_api_yard_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Renewal) GetAt() *timestamppb.Timestamp {
@@ -3291,7 +3386,7 @@ type DeclareRestoreRequest struct {
 
 func (x *DeclareRestoreRequest) Reset() {
 	*x = DeclareRestoreRequest{}
-	mi := &file_api_yard_proto_msgTypes[32]
+	mi := &file_api_yard_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3303,7 +3398,7 @@ func (x *DeclareRestoreRequest) String() string {
 func (*DeclareRestoreRequest) ProtoMessage() {}
 
 func (x *DeclareRestoreRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[32]
+	mi := &file_api_yard_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3316,7 +3411,7 @@ func (x *DeclareRestoreRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeclareRestoreRequest.ProtoReflect.Descriptor instead.
 func (*DeclareRestoreRequest) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{32}
+	return file_api_yard_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *DeclareRestoreRequest) GetKey() string {
@@ -3342,7 +3437,7 @@ type AbandonForkRequest struct {
 
 func (x *AbandonForkRequest) Reset() {
 	*x = AbandonForkRequest{}
-	mi := &file_api_yard_proto_msgTypes[33]
+	mi := &file_api_yard_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3354,7 +3449,7 @@ func (x *AbandonForkRequest) String() string {
 func (*AbandonForkRequest) ProtoMessage() {}
 
 func (x *AbandonForkRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[33]
+	mi := &file_api_yard_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3367,7 +3462,7 @@ func (x *AbandonForkRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AbandonForkRequest.ProtoReflect.Descriptor instead.
 func (*AbandonForkRequest) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{33}
+	return file_api_yard_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *AbandonForkRequest) GetKey() string {
@@ -3387,7 +3482,7 @@ type ForkResponse struct {
 
 func (x *ForkResponse) Reset() {
 	*x = ForkResponse{}
-	mi := &file_api_yard_proto_msgTypes[34]
+	mi := &file_api_yard_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3399,7 +3494,7 @@ func (x *ForkResponse) String() string {
 func (*ForkResponse) ProtoMessage() {}
 
 func (x *ForkResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[34]
+	mi := &file_api_yard_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3412,7 +3507,7 @@ func (x *ForkResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForkResponse.ProtoReflect.Descriptor instead.
 func (*ForkResponse) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{34}
+	return file_api_yard_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *ForkResponse) GetSandboxes() []*Sandbox {
@@ -3446,7 +3541,7 @@ type ListRequest struct {
 
 func (x *ListRequest) Reset() {
 	*x = ListRequest{}
-	mi := &file_api_yard_proto_msgTypes[35]
+	mi := &file_api_yard_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3458,7 +3553,7 @@ func (x *ListRequest) String() string {
 func (*ListRequest) ProtoMessage() {}
 
 func (x *ListRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[35]
+	mi := &file_api_yard_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3471,7 +3566,7 @@ func (x *ListRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRequest.ProtoReflect.Descriptor instead.
 func (*ListRequest) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{35}
+	return file_api_yard_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *ListRequest) GetLabels() map[string]string {
@@ -3519,7 +3614,7 @@ type ListSandboxesResponse struct {
 
 func (x *ListSandboxesResponse) Reset() {
 	*x = ListSandboxesResponse{}
-	mi := &file_api_yard_proto_msgTypes[36]
+	mi := &file_api_yard_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3531,7 +3626,7 @@ func (x *ListSandboxesResponse) String() string {
 func (*ListSandboxesResponse) ProtoMessage() {}
 
 func (x *ListSandboxesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[36]
+	mi := &file_api_yard_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3544,7 +3639,7 @@ func (x *ListSandboxesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListSandboxesResponse.ProtoReflect.Descriptor instead.
 func (*ListSandboxesResponse) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{36}
+	return file_api_yard_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *ListSandboxesResponse) GetSandboxes() []*Sandbox {
@@ -3571,7 +3666,7 @@ type ListSnapshotsResponse struct {
 
 func (x *ListSnapshotsResponse) Reset() {
 	*x = ListSnapshotsResponse{}
-	mi := &file_api_yard_proto_msgTypes[37]
+	mi := &file_api_yard_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3583,7 +3678,7 @@ func (x *ListSnapshotsResponse) String() string {
 func (*ListSnapshotsResponse) ProtoMessage() {}
 
 func (x *ListSnapshotsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[37]
+	mi := &file_api_yard_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3596,7 +3691,7 @@ func (x *ListSnapshotsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListSnapshotsResponse.ProtoReflect.Descriptor instead.
 func (*ListSnapshotsResponse) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{37}
+	return file_api_yard_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *ListSnapshotsResponse) GetSnapshots() []*Snapshot {
@@ -3628,7 +3723,7 @@ type UpdateRequest struct {
 
 func (x *UpdateRequest) Reset() {
 	*x = UpdateRequest{}
-	mi := &file_api_yard_proto_msgTypes[38]
+	mi := &file_api_yard_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3640,7 +3735,7 @@ func (x *UpdateRequest) String() string {
 func (*UpdateRequest) ProtoMessage() {}
 
 func (x *UpdateRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[38]
+	mi := &file_api_yard_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3653,7 +3748,7 @@ func (x *UpdateRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateRequest.ProtoReflect.Descriptor instead.
 func (*UpdateRequest) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{38}
+	return file_api_yard_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *UpdateRequest) GetTarget() *Target {
@@ -3744,7 +3839,7 @@ type BatchRequest struct {
 
 func (x *BatchRequest) Reset() {
 	*x = BatchRequest{}
-	mi := &file_api_yard_proto_msgTypes[39]
+	mi := &file_api_yard_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3756,7 +3851,7 @@ func (x *BatchRequest) String() string {
 func (*BatchRequest) ProtoMessage() {}
 
 func (x *BatchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[39]
+	mi := &file_api_yard_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3769,7 +3864,7 @@ func (x *BatchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BatchRequest.ProtoReflect.Descriptor instead.
 func (*BatchRequest) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{39}
+	return file_api_yard_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *BatchRequest) GetKey() string {
@@ -3901,7 +3996,7 @@ type Progress struct {
 
 func (x *Progress) Reset() {
 	*x = Progress{}
-	mi := &file_api_yard_proto_msgTypes[40]
+	mi := &file_api_yard_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3913,7 +4008,7 @@ func (x *Progress) String() string {
 func (*Progress) ProtoMessage() {}
 
 func (x *Progress) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[40]
+	mi := &file_api_yard_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3926,7 +4021,7 @@ func (x *Progress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Progress.ProtoReflect.Descriptor instead.
 func (*Progress) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{40}
+	return file_api_yard_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *Progress) GetTotal() uint64 {
@@ -3976,7 +4071,7 @@ type Outcome struct {
 
 func (x *Outcome) Reset() {
 	*x = Outcome{}
-	mi := &file_api_yard_proto_msgTypes[41]
+	mi := &file_api_yard_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3988,7 +4083,7 @@ func (x *Outcome) String() string {
 func (*Outcome) ProtoMessage() {}
 
 func (x *Outcome) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[41]
+	mi := &file_api_yard_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4001,7 +4096,7 @@ func (x *Outcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Outcome.ProtoReflect.Descriptor instead.
 func (*Outcome) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{41}
+	return file_api_yard_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *Outcome) GetId() string {
@@ -4069,7 +4164,7 @@ type TakeSnapshotRequest struct {
 
 func (x *TakeSnapshotRequest) Reset() {
 	*x = TakeSnapshotRequest{}
-	mi := &file_api_yard_proto_msgTypes[42]
+	mi := &file_api_yard_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4081,7 +4176,7 @@ func (x *TakeSnapshotRequest) String() string {
 func (*TakeSnapshotRequest) ProtoMessage() {}
 
 func (x *TakeSnapshotRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[42]
+	mi := &file_api_yard_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4094,7 +4189,7 @@ func (x *TakeSnapshotRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TakeSnapshotRequest.ProtoReflect.Descriptor instead.
 func (*TakeSnapshotRequest) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{42}
+	return file_api_yard_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *TakeSnapshotRequest) GetTarget() *Target {
@@ -4141,7 +4236,7 @@ type RollbackRequest struct {
 
 func (x *RollbackRequest) Reset() {
 	*x = RollbackRequest{}
-	mi := &file_api_yard_proto_msgTypes[43]
+	mi := &file_api_yard_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4153,7 +4248,7 @@ func (x *RollbackRequest) String() string {
 func (*RollbackRequest) ProtoMessage() {}
 
 func (x *RollbackRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[43]
+	mi := &file_api_yard_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4166,7 +4261,7 @@ func (x *RollbackRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RollbackRequest.ProtoReflect.Descriptor instead.
 func (*RollbackRequest) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{43}
+	return file_api_yard_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *RollbackRequest) GetTarget() *Target {
@@ -4207,7 +4302,7 @@ type DiffRequest struct {
 
 func (x *DiffRequest) Reset() {
 	*x = DiffRequest{}
-	mi := &file_api_yard_proto_msgTypes[44]
+	mi := &file_api_yard_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4219,7 +4314,7 @@ func (x *DiffRequest) String() string {
 func (*DiffRequest) ProtoMessage() {}
 
 func (x *DiffRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[44]
+	mi := &file_api_yard_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4232,7 +4327,7 @@ func (x *DiffRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DiffRequest.ProtoReflect.Descriptor instead.
 func (*DiffRequest) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{44}
+	return file_api_yard_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *DiffRequest) GetFrom() string {
@@ -4258,7 +4353,7 @@ type DiffResponse struct {
 
 func (x *DiffResponse) Reset() {
 	*x = DiffResponse{}
-	mi := &file_api_yard_proto_msgTypes[45]
+	mi := &file_api_yard_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4270,7 +4365,7 @@ func (x *DiffResponse) String() string {
 func (*DiffResponse) ProtoMessage() {}
 
 func (x *DiffResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[45]
+	mi := &file_api_yard_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4283,7 +4378,7 @@ func (x *DiffResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DiffResponse.ProtoReflect.Descriptor instead.
 func (*DiffResponse) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{45}
+	return file_api_yard_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *DiffResponse) GetChanges() []*Change {
@@ -4304,7 +4399,7 @@ type Change struct {
 
 func (x *Change) Reset() {
 	*x = Change{}
-	mi := &file_api_yard_proto_msgTypes[46]
+	mi := &file_api_yard_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4316,7 +4411,7 @@ func (x *Change) String() string {
 func (*Change) ProtoMessage() {}
 
 func (x *Change) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[46]
+	mi := &file_api_yard_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4329,7 +4424,7 @@ func (x *Change) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Change.ProtoReflect.Descriptor instead.
 func (*Change) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{46}
+	return file_api_yard_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *Change) GetKind() Change_Kind {
@@ -4379,7 +4474,7 @@ type ImportImageRequest struct {
 
 func (x *ImportImageRequest) Reset() {
 	*x = ImportImageRequest{}
-	mi := &file_api_yard_proto_msgTypes[47]
+	mi := &file_api_yard_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4391,7 +4486,7 @@ func (x *ImportImageRequest) String() string {
 func (*ImportImageRequest) ProtoMessage() {}
 
 func (x *ImportImageRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[47]
+	mi := &file_api_yard_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4404,7 +4499,7 @@ func (x *ImportImageRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ImportImageRequest.ProtoReflect.Descriptor instead.
 func (*ImportImageRequest) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{47}
+	return file_api_yard_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *ImportImageRequest) GetName() string {
@@ -4475,7 +4570,7 @@ type PullImageRequest struct {
 
 func (x *PullImageRequest) Reset() {
 	*x = PullImageRequest{}
-	mi := &file_api_yard_proto_msgTypes[48]
+	mi := &file_api_yard_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4487,7 +4582,7 @@ func (x *PullImageRequest) String() string {
 func (*PullImageRequest) ProtoMessage() {}
 
 func (x *PullImageRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[48]
+	mi := &file_api_yard_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4500,7 +4595,7 @@ func (x *PullImageRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PullImageRequest.ProtoReflect.Descriptor instead.
 func (*PullImageRequest) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{48}
+	return file_api_yard_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *PullImageRequest) GetReference() string {
@@ -4551,7 +4646,7 @@ type BuildImageRequest struct {
 
 func (x *BuildImageRequest) Reset() {
 	*x = BuildImageRequest{}
-	mi := &file_api_yard_proto_msgTypes[49]
+	mi := &file_api_yard_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4563,7 +4658,7 @@ func (x *BuildImageRequest) String() string {
 func (*BuildImageRequest) ProtoMessage() {}
 
 func (x *BuildImageRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[49]
+	mi := &file_api_yard_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4576,7 +4671,7 @@ func (x *BuildImageRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BuildImageRequest.ProtoReflect.Descriptor instead.
 func (*BuildImageRequest) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{49}
+	return file_api_yard_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *BuildImageRequest) GetName() string {
@@ -4666,7 +4761,7 @@ type NameImageRequest struct {
 
 func (x *NameImageRequest) Reset() {
 	*x = NameImageRequest{}
-	mi := &file_api_yard_proto_msgTypes[50]
+	mi := &file_api_yard_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4678,7 +4773,7 @@ func (x *NameImageRequest) String() string {
 func (*NameImageRequest) ProtoMessage() {}
 
 func (x *NameImageRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[50]
+	mi := &file_api_yard_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4691,7 +4786,7 @@ func (x *NameImageRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NameImageRequest.ProtoReflect.Descriptor instead.
 func (*NameImageRequest) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{50}
+	return file_api_yard_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *NameImageRequest) GetName() string {
@@ -4746,7 +4841,7 @@ type ListImagesRequest struct {
 
 func (x *ListImagesRequest) Reset() {
 	*x = ListImagesRequest{}
-	mi := &file_api_yard_proto_msgTypes[51]
+	mi := &file_api_yard_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4758,7 +4853,7 @@ func (x *ListImagesRequest) String() string {
 func (*ListImagesRequest) ProtoMessage() {}
 
 func (x *ListImagesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[51]
+	mi := &file_api_yard_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4771,7 +4866,7 @@ func (x *ListImagesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListImagesRequest.ProtoReflect.Descriptor instead.
 func (*ListImagesRequest) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{51}
+	return file_api_yard_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *ListImagesRequest) GetPrefix() string {
@@ -4790,7 +4885,7 @@ type ListImagesResponse struct {
 
 func (x *ListImagesResponse) Reset() {
 	*x = ListImagesResponse{}
-	mi := &file_api_yard_proto_msgTypes[52]
+	mi := &file_api_yard_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4802,7 +4897,7 @@ func (x *ListImagesResponse) String() string {
 func (*ListImagesResponse) ProtoMessage() {}
 
 func (x *ListImagesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[52]
+	mi := &file_api_yard_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4815,7 +4910,7 @@ func (x *ListImagesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListImagesResponse.ProtoReflect.Descriptor instead.
 func (*ListImagesResponse) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{52}
+	return file_api_yard_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *ListImagesResponse) GetImages() []*Image {
@@ -4845,7 +4940,7 @@ type StatusRequest struct {
 
 func (x *StatusRequest) Reset() {
 	*x = StatusRequest{}
-	mi := &file_api_yard_proto_msgTypes[53]
+	mi := &file_api_yard_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4857,7 +4952,7 @@ func (x *StatusRequest) String() string {
 func (*StatusRequest) ProtoMessage() {}
 
 func (x *StatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[53]
+	mi := &file_api_yard_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4870,7 +4965,7 @@ func (x *StatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusRequest.ProtoReflect.Descriptor instead.
 func (*StatusRequest) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{53}
+	return file_api_yard_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *StatusRequest) GetQuick() bool {
@@ -4924,7 +5019,7 @@ type StatusResponse struct {
 
 func (x *StatusResponse) Reset() {
 	*x = StatusResponse{}
-	mi := &file_api_yard_proto_msgTypes[54]
+	mi := &file_api_yard_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4936,7 +5031,7 @@ func (x *StatusResponse) String() string {
 func (*StatusResponse) ProtoMessage() {}
 
 func (x *StatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[54]
+	mi := &file_api_yard_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4949,7 +5044,7 @@ func (x *StatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusResponse.ProtoReflect.Descriptor instead.
 func (*StatusResponse) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{54}
+	return file_api_yard_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *StatusResponse) GetCluster() string {
@@ -5068,7 +5163,7 @@ type RaiseLevelRequest struct {
 
 func (x *RaiseLevelRequest) Reset() {
 	*x = RaiseLevelRequest{}
-	mi := &file_api_yard_proto_msgTypes[55]
+	mi := &file_api_yard_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5080,7 +5175,7 @@ func (x *RaiseLevelRequest) String() string {
 func (*RaiseLevelRequest) ProtoMessage() {}
 
 func (x *RaiseLevelRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[55]
+	mi := &file_api_yard_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5093,7 +5188,7 @@ func (x *RaiseLevelRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RaiseLevelRequest.ProtoReflect.Descriptor instead.
 func (*RaiseLevelRequest) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{55}
+	return file_api_yard_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *RaiseLevelRequest) GetForce() bool {
@@ -5112,7 +5207,7 @@ type RaiseLevelResponse struct {
 
 func (x *RaiseLevelResponse) Reset() {
 	*x = RaiseLevelResponse{}
-	mi := &file_api_yard_proto_msgTypes[56]
+	mi := &file_api_yard_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5124,7 +5219,7 @@ func (x *RaiseLevelResponse) String() string {
 func (*RaiseLevelResponse) ProtoMessage() {}
 
 func (x *RaiseLevelResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[56]
+	mi := &file_api_yard_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5137,7 +5232,7 @@ func (x *RaiseLevelResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RaiseLevelResponse.ProtoReflect.Descriptor instead.
 func (*RaiseLevelResponse) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{56}
+	return file_api_yard_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *RaiseLevelResponse) GetLevel() uint32 {
@@ -5166,7 +5261,7 @@ type HostStatus struct {
 
 func (x *HostStatus) Reset() {
 	*x = HostStatus{}
-	mi := &file_api_yard_proto_msgTypes[57]
+	mi := &file_api_yard_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5178,7 +5273,7 @@ func (x *HostStatus) String() string {
 func (*HostStatus) ProtoMessage() {}
 
 func (x *HostStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[57]
+	mi := &file_api_yard_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5191,7 +5286,7 @@ func (x *HostStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HostStatus.ProtoReflect.Descriptor instead.
 func (*HostStatus) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{57}
+	return file_api_yard_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *HostStatus) GetName() string {
@@ -5298,7 +5393,7 @@ type Load struct {
 
 func (x *Load) Reset() {
 	*x = Load{}
-	mi := &file_api_yard_proto_msgTypes[58]
+	mi := &file_api_yard_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5310,7 +5405,7 @@ func (x *Load) String() string {
 func (*Load) ProtoMessage() {}
 
 func (x *Load) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[58]
+	mi := &file_api_yard_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5323,7 +5418,7 @@ func (x *Load) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Load.ProtoReflect.Descriptor instead.
 func (*Load) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{58}
+	return file_api_yard_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *Load) GetResident() uint32 {
@@ -5505,7 +5600,7 @@ type EvictRequest struct {
 
 func (x *EvictRequest) Reset() {
 	*x = EvictRequest{}
-	mi := &file_api_yard_proto_msgTypes[59]
+	mi := &file_api_yard_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5517,7 +5612,7 @@ func (x *EvictRequest) String() string {
 func (*EvictRequest) ProtoMessage() {}
 
 func (x *EvictRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[59]
+	mi := &file_api_yard_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5530,7 +5625,7 @@ func (x *EvictRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EvictRequest.ProtoReflect.Descriptor instead.
 func (*EvictRequest) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{59}
+	return file_api_yard_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *EvictRequest) GetSandbox() string {
@@ -5557,7 +5652,7 @@ type DrainRequest struct {
 
 func (x *DrainRequest) Reset() {
 	*x = DrainRequest{}
-	mi := &file_api_yard_proto_msgTypes[60]
+	mi := &file_api_yard_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5569,7 +5664,7 @@ func (x *DrainRequest) String() string {
 func (*DrainRequest) ProtoMessage() {}
 
 func (x *DrainRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[60]
+	mi := &file_api_yard_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5582,7 +5677,7 @@ func (x *DrainRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainRequest.ProtoReflect.Descriptor instead.
 func (*DrainRequest) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{60}
+	return file_api_yard_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *DrainRequest) GetHost() string {
@@ -5611,7 +5706,7 @@ type CollectRequest struct {
 
 func (x *CollectRequest) Reset() {
 	*x = CollectRequest{}
-	mi := &file_api_yard_proto_msgTypes[61]
+	mi := &file_api_yard_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5623,7 +5718,7 @@ func (x *CollectRequest) String() string {
 func (*CollectRequest) ProtoMessage() {}
 
 func (x *CollectRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[61]
+	mi := &file_api_yard_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5636,7 +5731,7 @@ func (x *CollectRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CollectRequest.ProtoReflect.Descriptor instead.
 func (*CollectRequest) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{61}
+	return file_api_yard_proto_rawDescGZIP(), []int{62}
 }
 
 func (x *CollectRequest) GetHold() bool {
@@ -5676,7 +5771,7 @@ type CollectResponse struct {
 
 func (x *CollectResponse) Reset() {
 	*x = CollectResponse{}
-	mi := &file_api_yard_proto_msgTypes[62]
+	mi := &file_api_yard_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5688,7 +5783,7 @@ func (x *CollectResponse) String() string {
 func (*CollectResponse) ProtoMessage() {}
 
 func (x *CollectResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[62]
+	mi := &file_api_yard_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5701,7 +5796,7 @@ func (x *CollectResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CollectResponse.ProtoReflect.Descriptor instead.
 func (*CollectResponse) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{62}
+	return file_api_yard_proto_rawDescGZIP(), []int{63}
 }
 
 func (x *CollectResponse) GetDeletedPacks() uint64 {
@@ -5761,7 +5856,7 @@ type FsckRequest struct {
 
 func (x *FsckRequest) Reset() {
 	*x = FsckRequest{}
-	mi := &file_api_yard_proto_msgTypes[63]
+	mi := &file_api_yard_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5773,7 +5868,7 @@ func (x *FsckRequest) String() string {
 func (*FsckRequest) ProtoMessage() {}
 
 func (x *FsckRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[63]
+	mi := &file_api_yard_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5786,7 +5881,7 @@ func (x *FsckRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FsckRequest.ProtoReflect.Descriptor instead.
 func (*FsckRequest) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{63}
+	return file_api_yard_proto_rawDescGZIP(), []int{64}
 }
 
 func (x *FsckRequest) GetQuick() bool {
@@ -5822,7 +5917,7 @@ type FsckResponse struct {
 
 func (x *FsckResponse) Reset() {
 	*x = FsckResponse{}
-	mi := &file_api_yard_proto_msgTypes[64]
+	mi := &file_api_yard_proto_msgTypes[65]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5834,7 +5929,7 @@ func (x *FsckResponse) String() string {
 func (*FsckResponse) ProtoMessage() {}
 
 func (x *FsckResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[64]
+	mi := &file_api_yard_proto_msgTypes[65]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5847,7 +5942,7 @@ func (x *FsckResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FsckResponse.ProtoReflect.Descriptor instead.
 func (*FsckResponse) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{64}
+	return file_api_yard_proto_rawDescGZIP(), []int{65}
 }
 
 func (x *FsckResponse) GetRoots() uint64 {
@@ -5923,7 +6018,7 @@ type GuestResponse struct {
 
 func (x *GuestResponse) Reset() {
 	*x = GuestResponse{}
-	mi := &file_api_yard_proto_msgTypes[65]
+	mi := &file_api_yard_proto_msgTypes[66]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5935,7 +6030,7 @@ func (x *GuestResponse) String() string {
 func (*GuestResponse) ProtoMessage() {}
 
 func (x *GuestResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[65]
+	mi := &file_api_yard_proto_msgTypes[66]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5948,7 +6043,7 @@ func (x *GuestResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GuestResponse.ProtoReflect.Descriptor instead.
 func (*GuestResponse) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{65}
+	return file_api_yard_proto_rawDescGZIP(), []int{66}
 }
 
 func (x *GuestResponse) GetGeneration() uint64 {
@@ -6061,7 +6156,7 @@ type ExecRequest struct {
 
 func (x *ExecRequest) Reset() {
 	*x = ExecRequest{}
-	mi := &file_api_yard_proto_msgTypes[66]
+	mi := &file_api_yard_proto_msgTypes[67]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6073,7 +6168,7 @@ func (x *ExecRequest) String() string {
 func (*ExecRequest) ProtoMessage() {}
 
 func (x *ExecRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[66]
+	mi := &file_api_yard_proto_msgTypes[67]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6086,7 +6181,7 @@ func (x *ExecRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExecRequest.ProtoReflect.Descriptor instead.
 func (*ExecRequest) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{66}
+	return file_api_yard_proto_rawDescGZIP(), []int{67}
 }
 
 func (x *ExecRequest) GetTarget() *Target {
@@ -6304,7 +6399,7 @@ type Keep struct {
 
 func (x *Keep) Reset() {
 	*x = Keep{}
-	mi := &file_api_yard_proto_msgTypes[67]
+	mi := &file_api_yard_proto_msgTypes[68]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6316,7 +6411,7 @@ func (x *Keep) String() string {
 func (*Keep) ProtoMessage() {}
 
 func (x *Keep) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[67]
+	mi := &file_api_yard_proto_msgTypes[68]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6329,7 +6424,7 @@ func (x *Keep) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Keep.ProtoReflect.Descriptor instead.
 func (*Keep) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{67}
+	return file_api_yard_proto_rawDescGZIP(), []int{68}
 }
 
 func (x *Keep) GetHead() uint64 {
@@ -6356,7 +6451,7 @@ type Window struct {
 
 func (x *Window) Reset() {
 	*x = Window{}
-	mi := &file_api_yard_proto_msgTypes[68]
+	mi := &file_api_yard_proto_msgTypes[69]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6368,7 +6463,7 @@ func (x *Window) String() string {
 func (*Window) ProtoMessage() {}
 
 func (x *Window) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[68]
+	mi := &file_api_yard_proto_msgTypes[69]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6381,7 +6476,7 @@ func (x *Window) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Window.ProtoReflect.Descriptor instead.
 func (*Window) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{68}
+	return file_api_yard_proto_rawDescGZIP(), []int{69}
 }
 
 func (x *Window) GetRows() uint32 {
@@ -6418,7 +6513,7 @@ type ExecEvent struct {
 
 func (x *ExecEvent) Reset() {
 	*x = ExecEvent{}
-	mi := &file_api_yard_proto_msgTypes[69]
+	mi := &file_api_yard_proto_msgTypes[70]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6430,7 +6525,7 @@ func (x *ExecEvent) String() string {
 func (*ExecEvent) ProtoMessage() {}
 
 func (x *ExecEvent) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[69]
+	mi := &file_api_yard_proto_msgTypes[70]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6443,7 +6538,7 @@ func (x *ExecEvent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExecEvent.ProtoReflect.Descriptor instead.
 func (*ExecEvent) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{69}
+	return file_api_yard_proto_rawDescGZIP(), []int{70}
 }
 
 func (x *ExecEvent) GetEvent() isExecEvent_Event {
@@ -6548,7 +6643,7 @@ type Started struct {
 
 func (x *Started) Reset() {
 	*x = Started{}
-	mi := &file_api_yard_proto_msgTypes[70]
+	mi := &file_api_yard_proto_msgTypes[71]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6560,7 +6655,7 @@ func (x *Started) String() string {
 func (*Started) ProtoMessage() {}
 
 func (x *Started) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[70]
+	mi := &file_api_yard_proto_msgTypes[71]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6573,7 +6668,7 @@ func (x *Started) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Started.ProtoReflect.Descriptor instead.
 func (*Started) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{70}
+	return file_api_yard_proto_rawDescGZIP(), []int{71}
 }
 
 func (x *Started) GetCommand() string {
@@ -6695,7 +6790,7 @@ type Exit struct {
 
 func (x *Exit) Reset() {
 	*x = Exit{}
-	mi := &file_api_yard_proto_msgTypes[71]
+	mi := &file_api_yard_proto_msgTypes[72]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6707,7 +6802,7 @@ func (x *Exit) String() string {
 func (*Exit) ProtoMessage() {}
 
 func (x *Exit) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[71]
+	mi := &file_api_yard_proto_msgTypes[72]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6720,7 +6815,7 @@ func (x *Exit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Exit.ProtoReflect.Descriptor instead.
 func (*Exit) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{71}
+	return file_api_yard_proto_rawDescGZIP(), []int{72}
 }
 
 func (x *Exit) GetCode() int32 {
@@ -6823,7 +6918,7 @@ type CommandLog struct {
 
 func (x *CommandLog) Reset() {
 	*x = CommandLog{}
-	mi := &file_api_yard_proto_msgTypes[72]
+	mi := &file_api_yard_proto_msgTypes[73]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6835,7 +6930,7 @@ func (x *CommandLog) String() string {
 func (*CommandLog) ProtoMessage() {}
 
 func (x *CommandLog) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[72]
+	mi := &file_api_yard_proto_msgTypes[73]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6848,7 +6943,7 @@ func (x *CommandLog) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommandLog.ProtoReflect.Descriptor instead.
 func (*CommandLog) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{72}
+	return file_api_yard_proto_rawDescGZIP(), []int{73}
 }
 
 func (x *CommandLog) GetEntries() []*LogEntry {
@@ -6898,7 +6993,7 @@ type PastLog struct {
 
 func (x *PastLog) Reset() {
 	*x = PastLog{}
-	mi := &file_api_yard_proto_msgTypes[73]
+	mi := &file_api_yard_proto_msgTypes[74]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6910,7 +7005,7 @@ func (x *PastLog) String() string {
 func (*PastLog) ProtoMessage() {}
 
 func (x *PastLog) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[73]
+	mi := &file_api_yard_proto_msgTypes[74]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6923,7 +7018,7 @@ func (x *PastLog) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PastLog.ProtoReflect.Descriptor instead.
 func (*PastLog) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{73}
+	return file_api_yard_proto_rawDescGZIP(), []int{74}
 }
 
 func (x *PastLog) GetSandbox() string {
@@ -7002,7 +7097,7 @@ type Account struct {
 
 func (x *Account) Reset() {
 	*x = Account{}
-	mi := &file_api_yard_proto_msgTypes[74]
+	mi := &file_api_yard_proto_msgTypes[75]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7014,7 +7109,7 @@ func (x *Account) String() string {
 func (*Account) ProtoMessage() {}
 
 func (x *Account) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[74]
+	mi := &file_api_yard_proto_msgTypes[75]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7027,7 +7122,7 @@ func (x *Account) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Account.ProtoReflect.Descriptor instead.
 func (*Account) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{74}
+	return file_api_yard_proto_rawDescGZIP(), []int{75}
 }
 
 func (x *Account) GetSandboxes() uint64 {
@@ -7090,7 +7185,7 @@ type ReportRequest struct {
 
 func (x *ReportRequest) Reset() {
 	*x = ReportRequest{}
-	mi := &file_api_yard_proto_msgTypes[75]
+	mi := &file_api_yard_proto_msgTypes[76]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7102,7 +7197,7 @@ func (x *ReportRequest) String() string {
 func (*ReportRequest) ProtoMessage() {}
 
 func (x *ReportRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[75]
+	mi := &file_api_yard_proto_msgTypes[76]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7115,7 +7210,7 @@ func (x *ReportRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportRequest.ProtoReflect.Descriptor instead.
 func (*ReportRequest) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{75}
+	return file_api_yard_proto_rawDescGZIP(), []int{76}
 }
 
 func (x *ReportRequest) GetLabels() map[string]string {
@@ -7147,7 +7242,7 @@ type Report struct {
 
 func (x *Report) Reset() {
 	*x = Report{}
-	mi := &file_api_yard_proto_msgTypes[76]
+	mi := &file_api_yard_proto_msgTypes[77]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7159,7 +7254,7 @@ func (x *Report) String() string {
 func (*Report) ProtoMessage() {}
 
 func (x *Report) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[76]
+	mi := &file_api_yard_proto_msgTypes[77]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7172,7 +7267,7 @@ func (x *Report) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Report.ProtoReflect.Descriptor instead.
 func (*Report) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{76}
+	return file_api_yard_proto_rawDescGZIP(), []int{77}
 }
 
 func (x *Report) GetTotal() *Account {
@@ -7214,7 +7309,7 @@ type PastLogs struct {
 
 func (x *PastLogs) Reset() {
 	*x = PastLogs{}
-	mi := &file_api_yard_proto_msgTypes[77]
+	mi := &file_api_yard_proto_msgTypes[78]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7226,7 +7321,7 @@ func (x *PastLogs) String() string {
 func (*PastLogs) ProtoMessage() {}
 
 func (x *PastLogs) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[77]
+	mi := &file_api_yard_proto_msgTypes[78]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7239,7 +7334,7 @@ func (x *PastLogs) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PastLogs.ProtoReflect.Descriptor instead.
 func (*PastLogs) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{77}
+	return file_api_yard_proto_rawDescGZIP(), []int{78}
 }
 
 func (x *PastLogs) GetLogs() []*PastLog {
@@ -7283,7 +7378,7 @@ type LogEntry struct {
 
 func (x *LogEntry) Reset() {
 	*x = LogEntry{}
-	mi := &file_api_yard_proto_msgTypes[78]
+	mi := &file_api_yard_proto_msgTypes[79]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7295,7 +7390,7 @@ func (x *LogEntry) String() string {
 func (*LogEntry) ProtoMessage() {}
 
 func (x *LogEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[78]
+	mi := &file_api_yard_proto_msgTypes[79]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7308,7 +7403,7 @@ func (x *LogEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogEntry.ProtoReflect.Descriptor instead.
 func (*LogEntry) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{78}
+	return file_api_yard_proto_rawDescGZIP(), []int{79}
 }
 
 func (x *LogEntry) GetCommand() string {
@@ -7432,7 +7527,7 @@ type Stalled struct {
 
 func (x *Stalled) Reset() {
 	*x = Stalled{}
-	mi := &file_api_yard_proto_msgTypes[79]
+	mi := &file_api_yard_proto_msgTypes[80]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7444,7 +7539,7 @@ func (x *Stalled) String() string {
 func (*Stalled) ProtoMessage() {}
 
 func (x *Stalled) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[79]
+	mi := &file_api_yard_proto_msgTypes[80]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7457,7 +7552,7 @@ func (x *Stalled) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Stalled.ProtoReflect.Descriptor instead.
 func (*Stalled) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{79}
+	return file_api_yard_proto_rawDescGZIP(), []int{80}
 }
 
 func (x *Stalled) GetFenceUs() int64 {
@@ -7577,7 +7672,7 @@ type AttachRequest struct {
 
 func (x *AttachRequest) Reset() {
 	*x = AttachRequest{}
-	mi := &file_api_yard_proto_msgTypes[80]
+	mi := &file_api_yard_proto_msgTypes[81]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7589,7 +7684,7 @@ func (x *AttachRequest) String() string {
 func (*AttachRequest) ProtoMessage() {}
 
 func (x *AttachRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[80]
+	mi := &file_api_yard_proto_msgTypes[81]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7602,7 +7697,7 @@ func (x *AttachRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AttachRequest.ProtoReflect.Descriptor instead.
 func (*AttachRequest) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{80}
+	return file_api_yard_proto_rawDescGZIP(), []int{81}
 }
 
 func (x *AttachRequest) GetTarget() *Target {
@@ -7689,7 +7784,7 @@ type InputRequest struct {
 
 func (x *InputRequest) Reset() {
 	*x = InputRequest{}
-	mi := &file_api_yard_proto_msgTypes[81]
+	mi := &file_api_yard_proto_msgTypes[82]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7701,7 +7796,7 @@ func (x *InputRequest) String() string {
 func (*InputRequest) ProtoMessage() {}
 
 func (x *InputRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[81]
+	mi := &file_api_yard_proto_msgTypes[82]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7714,7 +7809,7 @@ func (x *InputRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InputRequest.ProtoReflect.Descriptor instead.
 func (*InputRequest) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{81}
+	return file_api_yard_proto_rawDescGZIP(), []int{82}
 }
 
 func (x *InputRequest) GetTarget() *Target {
@@ -7790,7 +7885,7 @@ type SignalRequest struct {
 
 func (x *SignalRequest) Reset() {
 	*x = SignalRequest{}
-	mi := &file_api_yard_proto_msgTypes[82]
+	mi := &file_api_yard_proto_msgTypes[83]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7802,7 +7897,7 @@ func (x *SignalRequest) String() string {
 func (*SignalRequest) ProtoMessage() {}
 
 func (x *SignalRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[82]
+	mi := &file_api_yard_proto_msgTypes[83]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7815,7 +7910,7 @@ func (x *SignalRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SignalRequest.ProtoReflect.Descriptor instead.
 func (*SignalRequest) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{82}
+	return file_api_yard_proto_rawDescGZIP(), []int{83}
 }
 
 func (x *SignalRequest) GetTarget() *Target {
@@ -7864,7 +7959,7 @@ type ResizeRequest struct {
 
 func (x *ResizeRequest) Reset() {
 	*x = ResizeRequest{}
-	mi := &file_api_yard_proto_msgTypes[83]
+	mi := &file_api_yard_proto_msgTypes[84]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7876,7 +7971,7 @@ func (x *ResizeRequest) String() string {
 func (*ResizeRequest) ProtoMessage() {}
 
 func (x *ResizeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[83]
+	mi := &file_api_yard_proto_msgTypes[84]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7889,7 +7984,7 @@ func (x *ResizeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResizeRequest.ProtoReflect.Descriptor instead.
 func (*ResizeRequest) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{83}
+	return file_api_yard_proto_rawDescGZIP(), []int{84}
 }
 
 func (x *ResizeRequest) GetTarget() *Target {
@@ -7931,7 +8026,7 @@ type CommandInfo struct {
 
 func (x *CommandInfo) Reset() {
 	*x = CommandInfo{}
-	mi := &file_api_yard_proto_msgTypes[84]
+	mi := &file_api_yard_proto_msgTypes[85]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7943,7 +8038,7 @@ func (x *CommandInfo) String() string {
 func (*CommandInfo) ProtoMessage() {}
 
 func (x *CommandInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[84]
+	mi := &file_api_yard_proto_msgTypes[85]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7956,7 +8051,7 @@ func (x *CommandInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommandInfo.ProtoReflect.Descriptor instead.
 func (*CommandInfo) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{84}
+	return file_api_yard_proto_rawDescGZIP(), []int{85}
 }
 
 func (x *CommandInfo) GetCommand() string {
@@ -8038,7 +8133,7 @@ type ListCommandsResponse struct {
 
 func (x *ListCommandsResponse) Reset() {
 	*x = ListCommandsResponse{}
-	mi := &file_api_yard_proto_msgTypes[85]
+	mi := &file_api_yard_proto_msgTypes[86]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8050,7 +8145,7 @@ func (x *ListCommandsResponse) String() string {
 func (*ListCommandsResponse) ProtoMessage() {}
 
 func (x *ListCommandsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[85]
+	mi := &file_api_yard_proto_msgTypes[86]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8063,7 +8158,7 @@ func (x *ListCommandsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListCommandsResponse.ProtoReflect.Descriptor instead.
 func (*ListCommandsResponse) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{85}
+	return file_api_yard_proto_rawDescGZIP(), []int{86}
 }
 
 func (x *ListCommandsResponse) GetCommands() []*CommandInfo {
@@ -8114,7 +8209,7 @@ type SavedCalls struct {
 
 func (x *SavedCalls) Reset() {
 	*x = SavedCalls{}
-	mi := &file_api_yard_proto_msgTypes[86]
+	mi := &file_api_yard_proto_msgTypes[87]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8126,7 +8221,7 @@ func (x *SavedCalls) String() string {
 func (*SavedCalls) ProtoMessage() {}
 
 func (x *SavedCalls) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[86]
+	mi := &file_api_yard_proto_msgTypes[87]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8139,7 +8234,7 @@ func (x *SavedCalls) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SavedCalls.ProtoReflect.Descriptor instead.
 func (*SavedCalls) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{86}
+	return file_api_yard_proto_rawDescGZIP(), []int{87}
 }
 
 func (x *SavedCalls) GetSandbox() string {
@@ -8185,7 +8280,7 @@ type ReadFileRequest struct {
 
 func (x *ReadFileRequest) Reset() {
 	*x = ReadFileRequest{}
-	mi := &file_api_yard_proto_msgTypes[87]
+	mi := &file_api_yard_proto_msgTypes[88]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8197,7 +8292,7 @@ func (x *ReadFileRequest) String() string {
 func (*ReadFileRequest) ProtoMessage() {}
 
 func (x *ReadFileRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[87]
+	mi := &file_api_yard_proto_msgTypes[88]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8210,7 +8305,7 @@ func (x *ReadFileRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadFileRequest.ProtoReflect.Descriptor instead.
 func (*ReadFileRequest) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{87}
+	return file_api_yard_proto_rawDescGZIP(), []int{88}
 }
 
 func (x *ReadFileRequest) GetTarget() *Target {
@@ -8282,7 +8377,7 @@ type ReadFileResponse struct {
 
 func (x *ReadFileResponse) Reset() {
 	*x = ReadFileResponse{}
-	mi := &file_api_yard_proto_msgTypes[88]
+	mi := &file_api_yard_proto_msgTypes[89]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8294,7 +8389,7 @@ func (x *ReadFileResponse) String() string {
 func (*ReadFileResponse) ProtoMessage() {}
 
 func (x *ReadFileResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[88]
+	mi := &file_api_yard_proto_msgTypes[89]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8307,7 +8402,7 @@ func (x *ReadFileResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadFileResponse.ProtoReflect.Descriptor instead.
 func (*ReadFileResponse) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{88}
+	return file_api_yard_proto_rawDescGZIP(), []int{89}
 }
 
 func (x *ReadFileResponse) GetData() []byte {
@@ -8357,7 +8452,7 @@ type WriteFileRequest struct {
 
 func (x *WriteFileRequest) Reset() {
 	*x = WriteFileRequest{}
-	mi := &file_api_yard_proto_msgTypes[89]
+	mi := &file_api_yard_proto_msgTypes[90]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8369,7 +8464,7 @@ func (x *WriteFileRequest) String() string {
 func (*WriteFileRequest) ProtoMessage() {}
 
 func (x *WriteFileRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[89]
+	mi := &file_api_yard_proto_msgTypes[90]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8382,7 +8477,7 @@ func (x *WriteFileRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteFileRequest.ProtoReflect.Descriptor instead.
 func (*WriteFileRequest) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{89}
+	return file_api_yard_proto_rawDescGZIP(), []int{90}
 }
 
 func (x *WriteFileRequest) GetTarget() *Target {
@@ -8478,7 +8573,7 @@ type WriteArchiveRequest struct {
 
 func (x *WriteArchiveRequest) Reset() {
 	*x = WriteArchiveRequest{}
-	mi := &file_api_yard_proto_msgTypes[90]
+	mi := &file_api_yard_proto_msgTypes[91]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8490,7 +8585,7 @@ func (x *WriteArchiveRequest) String() string {
 func (*WriteArchiveRequest) ProtoMessage() {}
 
 func (x *WriteArchiveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[90]
+	mi := &file_api_yard_proto_msgTypes[91]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8503,7 +8598,7 @@ func (x *WriteArchiveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteArchiveRequest.ProtoReflect.Descriptor instead.
 func (*WriteArchiveRequest) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{90}
+	return file_api_yard_proto_rawDescGZIP(), []int{91}
 }
 
 func (x *WriteArchiveRequest) GetTarget() *Target {
@@ -8563,7 +8658,7 @@ type PathRequest struct {
 
 func (x *PathRequest) Reset() {
 	*x = PathRequest{}
-	mi := &file_api_yard_proto_msgTypes[91]
+	mi := &file_api_yard_proto_msgTypes[92]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8575,7 +8670,7 @@ func (x *PathRequest) String() string {
 func (*PathRequest) ProtoMessage() {}
 
 func (x *PathRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[91]
+	mi := &file_api_yard_proto_msgTypes[92]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8588,7 +8683,7 @@ func (x *PathRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PathRequest.ProtoReflect.Descriptor instead.
 func (*PathRequest) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{91}
+	return file_api_yard_proto_rawDescGZIP(), []int{92}
 }
 
 func (x *PathRequest) GetTarget() *Target {
@@ -8640,7 +8735,7 @@ type MoveRequest struct {
 
 func (x *MoveRequest) Reset() {
 	*x = MoveRequest{}
-	mi := &file_api_yard_proto_msgTypes[92]
+	mi := &file_api_yard_proto_msgTypes[93]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8652,7 +8747,7 @@ func (x *MoveRequest) String() string {
 func (*MoveRequest) ProtoMessage() {}
 
 func (x *MoveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[92]
+	mi := &file_api_yard_proto_msgTypes[93]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8665,7 +8760,7 @@ func (x *MoveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MoveRequest.ProtoReflect.Descriptor instead.
 func (*MoveRequest) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{92}
+	return file_api_yard_proto_rawDescGZIP(), []int{93}
 }
 
 func (x *MoveRequest) GetTarget() *Target {
@@ -8726,7 +8821,7 @@ type FileInfo struct {
 
 func (x *FileInfo) Reset() {
 	*x = FileInfo{}
-	mi := &file_api_yard_proto_msgTypes[93]
+	mi := &file_api_yard_proto_msgTypes[94]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8738,7 +8833,7 @@ func (x *FileInfo) String() string {
 func (*FileInfo) ProtoMessage() {}
 
 func (x *FileInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[93]
+	mi := &file_api_yard_proto_msgTypes[94]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8751,7 +8846,7 @@ func (x *FileInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FileInfo.ProtoReflect.Descriptor instead.
 func (*FileInfo) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{93}
+	return file_api_yard_proto_rawDescGZIP(), []int{94}
 }
 
 func (x *FileInfo) GetName() string {
@@ -8841,7 +8936,7 @@ type StatResponse struct {
 
 func (x *StatResponse) Reset() {
 	*x = StatResponse{}
-	mi := &file_api_yard_proto_msgTypes[94]
+	mi := &file_api_yard_proto_msgTypes[95]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8853,7 +8948,7 @@ func (x *StatResponse) String() string {
 func (*StatResponse) ProtoMessage() {}
 
 func (x *StatResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[94]
+	mi := &file_api_yard_proto_msgTypes[95]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8866,7 +8961,7 @@ func (x *StatResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatResponse.ProtoReflect.Descriptor instead.
 func (*StatResponse) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{94}
+	return file_api_yard_proto_rawDescGZIP(), []int{95}
 }
 
 func (x *StatResponse) GetInfo() *FileInfo {
@@ -8893,7 +8988,7 @@ type ListDirResponse struct {
 
 func (x *ListDirResponse) Reset() {
 	*x = ListDirResponse{}
-	mi := &file_api_yard_proto_msgTypes[95]
+	mi := &file_api_yard_proto_msgTypes[96]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8905,7 +9000,7 @@ func (x *ListDirResponse) String() string {
 func (*ListDirResponse) ProtoMessage() {}
 
 func (x *ListDirResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[95]
+	mi := &file_api_yard_proto_msgTypes[96]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8918,7 +9013,7 @@ func (x *ListDirResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListDirResponse.ProtoReflect.Descriptor instead.
 func (*ListDirResponse) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{95}
+	return file_api_yard_proto_rawDescGZIP(), []int{96}
 }
 
 func (x *ListDirResponse) GetEntries() []*FileInfo {
@@ -8958,7 +9053,7 @@ type DialRequest struct {
 
 func (x *DialRequest) Reset() {
 	*x = DialRequest{}
-	mi := &file_api_yard_proto_msgTypes[96]
+	mi := &file_api_yard_proto_msgTypes[97]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8970,7 +9065,7 @@ func (x *DialRequest) String() string {
 func (*DialRequest) ProtoMessage() {}
 
 func (x *DialRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[96]
+	mi := &file_api_yard_proto_msgTypes[97]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8983,7 +9078,7 @@ func (x *DialRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DialRequest.ProtoReflect.Descriptor instead.
 func (*DialRequest) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{96}
+	return file_api_yard_proto_rawDescGZIP(), []int{97}
 }
 
 func (x *DialRequest) GetTarget() *Target {
@@ -9054,7 +9149,7 @@ type DialResponse struct {
 
 func (x *DialResponse) Reset() {
 	*x = DialResponse{}
-	mi := &file_api_yard_proto_msgTypes[97]
+	mi := &file_api_yard_proto_msgTypes[98]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9066,7 +9161,7 @@ func (x *DialResponse) String() string {
 func (*DialResponse) ProtoMessage() {}
 
 func (x *DialResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[97]
+	mi := &file_api_yard_proto_msgTypes[98]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9079,7 +9174,7 @@ func (x *DialResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DialResponse.ProtoReflect.Descriptor instead.
 func (*DialResponse) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{97}
+	return file_api_yard_proto_rawDescGZIP(), []int{98}
 }
 
 func (x *DialResponse) GetData() []byte {
@@ -9108,7 +9203,7 @@ type RunOptions_Ulimit struct {
 
 func (x *RunOptions_Ulimit) Reset() {
 	*x = RunOptions_Ulimit{}
-	mi := &file_api_yard_proto_msgTypes[100]
+	mi := &file_api_yard_proto_msgTypes[101]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9120,7 +9215,7 @@ func (x *RunOptions_Ulimit) String() string {
 func (*RunOptions_Ulimit) ProtoMessage() {}
 
 func (x *RunOptions_Ulimit) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[100]
+	mi := &file_api_yard_proto_msgTypes[101]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9173,7 +9268,7 @@ type RunOptions_Tmpfs struct {
 
 func (x *RunOptions_Tmpfs) Reset() {
 	*x = RunOptions_Tmpfs{}
-	mi := &file_api_yard_proto_msgTypes[101]
+	mi := &file_api_yard_proto_msgTypes[102]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9185,7 +9280,7 @@ func (x *RunOptions_Tmpfs) String() string {
 func (*RunOptions_Tmpfs) ProtoMessage() {}
 
 func (x *RunOptions_Tmpfs) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[101]
+	mi := &file_api_yard_proto_msgTypes[102]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9263,7 +9358,7 @@ type Report_Row struct {
 
 func (x *Report_Row) Reset() {
 	*x = Report_Row{}
-	mi := &file_api_yard_proto_msgTypes[123]
+	mi := &file_api_yard_proto_msgTypes[124]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9275,7 +9370,7 @@ func (x *Report_Row) String() string {
 func (*Report_Row) ProtoMessage() {}
 
 func (x *Report_Row) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[123]
+	mi := &file_api_yard_proto_msgTypes[124]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9288,7 +9383,7 @@ func (x *Report_Row) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Report_Row.ProtoReflect.Descriptor instead.
 func (*Report_Row) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{76, 0}
+	return file_api_yard_proto_rawDescGZIP(), []int{77, 0}
 }
 
 func (x *Report_Row) GetValue() string {
@@ -9463,14 +9558,16 @@ const file_api_yard_proto_rawDesc = "" +
 	"\x06volume\x18\x01 \x01(\tR\x06volume\x12\x12\n" +
 	"\x04path\x18\x02 \x01(\tR\x04path\x12\x1b\n" +
 	"\tread_only\x18\x03 \x01(\bR\breadOnly\x12\x17\n" +
-	"\ano_copy\x18\x04 \x01(\bR\x06noCopy\"\xa0\x02\n" +
+	"\ano_copy\x18\x04 \x01(\bR\x06noCopy\"\xc0\x02\n" +
 	"\x0fContainerStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x128\n" +
 	"\x05state\x18\x02 \x01(\x0e2\".forkyard.v1.ContainerStatus.StateR\x05state\x12\x18\n" +
 	"\acommand\x18\x03 \x01(\tR\acommand\x12\x1b\n" +
 	"\texit_code\x18\x04 \x01(\x05R\bexitCode\x12\x16\n" +
 	"\x06output\x18\x05 \x01(\tR\x06output\x12\x1a\n" +
-	"\brestarts\x18\x06 \x01(\rR\brestarts\"T\n" +
+	"\brestarts\x18\x06 \x01(\rR\brestarts\x12\x1e\n" +
+	"\n" +
+	"running_ms\x18\xca\x02 \x01(\x04R\trunningMs\"T\n" +
 	"\x05State\x12\x15\n" +
 	"\x11STATE_UNSPECIFIED\x10\x00\x12\v\n" +
 	"\aWAITING\x10\x01\x12\v\n" +
@@ -9498,7 +9595,7 @@ const file_api_yard_proto_rawDesc = "" +
 	"\aheaders\x18\x02 \x03(\v2!.forkyard.v1.Service.HeadersEntryR\aheaders\x1a:\n" +
 	"\fHeadersEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\x92\x02\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xd0\x02\n" +
 	"\aStartup\x12\x1e\n" +
 	"\n" +
 	"entrypoint\x18\x01 \x03(\tR\n" +
@@ -9511,7 +9608,16 @@ const file_api_yard_proto_rawDesc = "" +
 	"\fhas_on_build\x18\a \x01(\bR\n" +
 	"hasOnBuild\x12 \n" +
 	"\vstop_signal\x18\xb4\x01 \x01(\tR\n" +
-	"stopSignal\"\xb3\x05\n" +
+	"stopSignal\x12<\n" +
+	"\fhealth_times\x18\xca\x02 \x01(\v2\x18.forkyard.v1.HealthTimesR\vhealthTimes\"\xbb\x01\n" +
+	"\vHealthTimes\x12\x1f\n" +
+	"\vinterval_ms\x18\x01 \x01(\rR\n" +
+	"intervalMs\x12\x1d\n" +
+	"\n" +
+	"timeout_ms\x18\x02 \x01(\rR\ttimeoutMs\x12&\n" +
+	"\x0fstart_period_ms\x18\x03 \x01(\rR\rstartPeriodMs\x12*\n" +
+	"\x11start_interval_ms\x18\x04 \x01(\rR\x0fstartIntervalMs\x12\x18\n" +
+	"\aretries\x18\x05 \x01(\rR\aretries\"\xb3\x05\n" +
 	"\aSandbox\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x120\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x1a.forkyard.v1.Sandbox.StateR\x05state\x12\x1e\n" +
@@ -10310,7 +10416,7 @@ func file_api_yard_proto_rawDescGZIP() []byte {
 }
 
 var file_api_yard_proto_enumTypes = make([]protoimpl.EnumInfo, 6)
-var file_api_yard_proto_msgTypes = make([]protoimpl.MessageInfo, 127)
+var file_api_yard_proto_msgTypes = make([]protoimpl.MessageInfo, 128)
 var file_api_yard_proto_goTypes = []any{
 	(Failure_Kind)(0),               // 0: forkyard.v1.Failure.Kind
 	(ContainerStatus_State)(0),      // 1: forkyard.v1.ContainerStatus.State
@@ -10336,139 +10442,140 @@ var file_api_yard_proto_goTypes = []any{
 	(*Restrictions)(nil),            // 21: forkyard.v1.Restrictions
 	(*Service)(nil),                 // 22: forkyard.v1.Service
 	(*Startup)(nil),                 // 23: forkyard.v1.Startup
-	(*Sandbox)(nil),                 // 24: forkyard.v1.Sandbox
-	(*Usage)(nil),                   // 25: forkyard.v1.Usage
-	(*Snapshot)(nil),                // 26: forkyard.v1.Snapshot
-	(*Image)(nil),                   // 27: forkyard.v1.Image
-	(*Target)(nil),                  // 28: forkyard.v1.Target
-	(*GetRequest)(nil),              // 29: forkyard.v1.GetRequest
-	(*ForkRequest)(nil),             // 30: forkyard.v1.ForkRequest
-	(*Replaced)(nil),                // 31: forkyard.v1.Replaced
-	(*Silence)(nil),                 // 32: forkyard.v1.Silence
-	(*Graft)(nil),                   // 33: forkyard.v1.Graft
-	(*DeleteSnapshotsRequest)(nil),  // 34: forkyard.v1.DeleteSnapshotsRequest
-	(*DeleteSnapshotsResponse)(nil), // 35: forkyard.v1.DeleteSnapshotsResponse
-	(*RenewRunRequest)(nil),         // 36: forkyard.v1.RenewRunRequest
-	(*Renewal)(nil),                 // 37: forkyard.v1.Renewal
-	(*DeclareRestoreRequest)(nil),   // 38: forkyard.v1.DeclareRestoreRequest
-	(*AbandonForkRequest)(nil),      // 39: forkyard.v1.AbandonForkRequest
-	(*ForkResponse)(nil),            // 40: forkyard.v1.ForkResponse
-	(*ListRequest)(nil),             // 41: forkyard.v1.ListRequest
-	(*ListSandboxesResponse)(nil),   // 42: forkyard.v1.ListSandboxesResponse
-	(*ListSnapshotsResponse)(nil),   // 43: forkyard.v1.ListSnapshotsResponse
-	(*UpdateRequest)(nil),           // 44: forkyard.v1.UpdateRequest
-	(*BatchRequest)(nil),            // 45: forkyard.v1.BatchRequest
-	(*Progress)(nil),                // 46: forkyard.v1.Progress
-	(*Outcome)(nil),                 // 47: forkyard.v1.Outcome
-	(*TakeSnapshotRequest)(nil),     // 48: forkyard.v1.TakeSnapshotRequest
-	(*RollbackRequest)(nil),         // 49: forkyard.v1.RollbackRequest
-	(*DiffRequest)(nil),             // 50: forkyard.v1.DiffRequest
-	(*DiffResponse)(nil),            // 51: forkyard.v1.DiffResponse
-	(*Change)(nil),                  // 52: forkyard.v1.Change
-	(*ImportImageRequest)(nil),      // 53: forkyard.v1.ImportImageRequest
-	(*PullImageRequest)(nil),        // 54: forkyard.v1.PullImageRequest
-	(*BuildImageRequest)(nil),       // 55: forkyard.v1.BuildImageRequest
-	(*NameImageRequest)(nil),        // 56: forkyard.v1.NameImageRequest
-	(*ListImagesRequest)(nil),       // 57: forkyard.v1.ListImagesRequest
-	(*ListImagesResponse)(nil),      // 58: forkyard.v1.ListImagesResponse
-	(*StatusRequest)(nil),           // 59: forkyard.v1.StatusRequest
-	(*StatusResponse)(nil),          // 60: forkyard.v1.StatusResponse
-	(*RaiseLevelRequest)(nil),       // 61: forkyard.v1.RaiseLevelRequest
-	(*RaiseLevelResponse)(nil),      // 62: forkyard.v1.RaiseLevelResponse
-	(*HostStatus)(nil),              // 63: forkyard.v1.HostStatus
-	(*Load)(nil),                    // 64: forkyard.v1.Load
-	(*EvictRequest)(nil),            // 65: forkyard.v1.EvictRequest
-	(*DrainRequest)(nil),            // 66: forkyard.v1.DrainRequest
-	(*CollectRequest)(nil),          // 67: forkyard.v1.CollectRequest
-	(*CollectResponse)(nil),         // 68: forkyard.v1.CollectResponse
-	(*FsckRequest)(nil),             // 69: forkyard.v1.FsckRequest
-	(*FsckResponse)(nil),            // 70: forkyard.v1.FsckResponse
-	(*GuestResponse)(nil),           // 71: forkyard.v1.GuestResponse
-	(*ExecRequest)(nil),             // 72: forkyard.v1.ExecRequest
-	(*Keep)(nil),                    // 73: forkyard.v1.Keep
-	(*Window)(nil),                  // 74: forkyard.v1.Window
-	(*ExecEvent)(nil),               // 75: forkyard.v1.ExecEvent
-	(*Started)(nil),                 // 76: forkyard.v1.Started
-	(*Exit)(nil),                    // 77: forkyard.v1.Exit
-	(*CommandLog)(nil),              // 78: forkyard.v1.CommandLog
-	(*PastLog)(nil),                 // 79: forkyard.v1.PastLog
-	(*Account)(nil),                 // 80: forkyard.v1.Account
-	(*ReportRequest)(nil),           // 81: forkyard.v1.ReportRequest
-	(*Report)(nil),                  // 82: forkyard.v1.Report
-	(*PastLogs)(nil),                // 83: forkyard.v1.PastLogs
-	(*LogEntry)(nil),                // 84: forkyard.v1.LogEntry
-	(*Stalled)(nil),                 // 85: forkyard.v1.Stalled
-	(*AttachRequest)(nil),           // 86: forkyard.v1.AttachRequest
-	(*InputRequest)(nil),            // 87: forkyard.v1.InputRequest
-	(*SignalRequest)(nil),           // 88: forkyard.v1.SignalRequest
-	(*ResizeRequest)(nil),           // 89: forkyard.v1.ResizeRequest
-	(*CommandInfo)(nil),             // 90: forkyard.v1.CommandInfo
-	(*ListCommandsResponse)(nil),    // 91: forkyard.v1.ListCommandsResponse
-	(*SavedCalls)(nil),              // 92: forkyard.v1.SavedCalls
-	(*ReadFileRequest)(nil),         // 93: forkyard.v1.ReadFileRequest
-	(*ReadFileResponse)(nil),        // 94: forkyard.v1.ReadFileResponse
-	(*WriteFileRequest)(nil),        // 95: forkyard.v1.WriteFileRequest
-	(*WriteArchiveRequest)(nil),     // 96: forkyard.v1.WriteArchiveRequest
-	(*PathRequest)(nil),             // 97: forkyard.v1.PathRequest
-	(*MoveRequest)(nil),             // 98: forkyard.v1.MoveRequest
-	(*FileInfo)(nil),                // 99: forkyard.v1.FileInfo
-	(*StatResponse)(nil),            // 100: forkyard.v1.StatResponse
-	(*ListDirResponse)(nil),         // 101: forkyard.v1.ListDirResponse
-	(*DialRequest)(nil),             // 102: forkyard.v1.DialRequest
-	(*DialResponse)(nil),            // 103: forkyard.v1.DialResponse
-	nil,                             // 104: forkyard.v1.Spec.EnvEntry
-	nil,                             // 105: forkyard.v1.Spec.ServicesEntry
-	(*RunOptions_Ulimit)(nil),       // 106: forkyard.v1.RunOptions.Ulimit
-	(*RunOptions_Tmpfs)(nil),        // 107: forkyard.v1.RunOptions.Tmpfs
-	nil,                             // 108: forkyard.v1.Container.EnvEntry
-	nil,                             // 109: forkyard.v1.Service.HeadersEntry
-	nil,                             // 110: forkyard.v1.Sandbox.LabelsEntry
-	nil,                             // 111: forkyard.v1.Snapshot.LabelsEntry
-	nil,                             // 112: forkyard.v1.ForkRequest.LabelsEntry
-	nil,                             // 113: forkyard.v1.ForkRequest.DigestsEntry
-	nil,                             // 114: forkyard.v1.DeleteSnapshotsRequest.LabelsEntry
-	nil,                             // 115: forkyard.v1.ListRequest.LabelsEntry
-	nil,                             // 116: forkyard.v1.UpdateRequest.LabelsEntry
-	nil,                             // 117: forkyard.v1.BatchRequest.LabelsEntry
-	nil,                             // 118: forkyard.v1.BatchRequest.GenerationsEntry
-	nil,                             // 119: forkyard.v1.BatchRequest.ServicesEntry
-	nil,                             // 120: forkyard.v1.TakeSnapshotRequest.LabelsEntry
-	nil,                             // 121: forkyard.v1.RollbackRequest.DigestsEntry
-	nil,                             // 122: forkyard.v1.BuildImageRequest.ArgsEntry
-	nil,                             // 123: forkyard.v1.StatusResponse.JanitorVersionsEntry
-	nil,                             // 124: forkyard.v1.StatusResponse.GatewayVersionsEntry
-	nil,                             // 125: forkyard.v1.ExecRequest.EnvEntry
-	nil,                             // 126: forkyard.v1.ExecRequest.SnapshotLabelsEntry
-	nil,                             // 127: forkyard.v1.PastLog.LabelsEntry
-	nil,                             // 128: forkyard.v1.ReportRequest.LabelsEntry
-	(*Report_Row)(nil),              // 129: forkyard.v1.Report.Row
-	nil,                             // 130: forkyard.v1.CommandInfo.EnvEntry
-	nil,                             // 131: forkyard.v1.WriteFileRequest.MetadataEntry
-	nil,                             // 132: forkyard.v1.FileInfo.MetadataEntry
-	(*durationpb.Duration)(nil),     // 133: google.protobuf.Duration
-	(*timestamppb.Timestamp)(nil),   // 134: google.protobuf.Timestamp
+	(*HealthTimes)(nil),             // 24: forkyard.v1.HealthTimes
+	(*Sandbox)(nil),                 // 25: forkyard.v1.Sandbox
+	(*Usage)(nil),                   // 26: forkyard.v1.Usage
+	(*Snapshot)(nil),                // 27: forkyard.v1.Snapshot
+	(*Image)(nil),                   // 28: forkyard.v1.Image
+	(*Target)(nil),                  // 29: forkyard.v1.Target
+	(*GetRequest)(nil),              // 30: forkyard.v1.GetRequest
+	(*ForkRequest)(nil),             // 31: forkyard.v1.ForkRequest
+	(*Replaced)(nil),                // 32: forkyard.v1.Replaced
+	(*Silence)(nil),                 // 33: forkyard.v1.Silence
+	(*Graft)(nil),                   // 34: forkyard.v1.Graft
+	(*DeleteSnapshotsRequest)(nil),  // 35: forkyard.v1.DeleteSnapshotsRequest
+	(*DeleteSnapshotsResponse)(nil), // 36: forkyard.v1.DeleteSnapshotsResponse
+	(*RenewRunRequest)(nil),         // 37: forkyard.v1.RenewRunRequest
+	(*Renewal)(nil),                 // 38: forkyard.v1.Renewal
+	(*DeclareRestoreRequest)(nil),   // 39: forkyard.v1.DeclareRestoreRequest
+	(*AbandonForkRequest)(nil),      // 40: forkyard.v1.AbandonForkRequest
+	(*ForkResponse)(nil),            // 41: forkyard.v1.ForkResponse
+	(*ListRequest)(nil),             // 42: forkyard.v1.ListRequest
+	(*ListSandboxesResponse)(nil),   // 43: forkyard.v1.ListSandboxesResponse
+	(*ListSnapshotsResponse)(nil),   // 44: forkyard.v1.ListSnapshotsResponse
+	(*UpdateRequest)(nil),           // 45: forkyard.v1.UpdateRequest
+	(*BatchRequest)(nil),            // 46: forkyard.v1.BatchRequest
+	(*Progress)(nil),                // 47: forkyard.v1.Progress
+	(*Outcome)(nil),                 // 48: forkyard.v1.Outcome
+	(*TakeSnapshotRequest)(nil),     // 49: forkyard.v1.TakeSnapshotRequest
+	(*RollbackRequest)(nil),         // 50: forkyard.v1.RollbackRequest
+	(*DiffRequest)(nil),             // 51: forkyard.v1.DiffRequest
+	(*DiffResponse)(nil),            // 52: forkyard.v1.DiffResponse
+	(*Change)(nil),                  // 53: forkyard.v1.Change
+	(*ImportImageRequest)(nil),      // 54: forkyard.v1.ImportImageRequest
+	(*PullImageRequest)(nil),        // 55: forkyard.v1.PullImageRequest
+	(*BuildImageRequest)(nil),       // 56: forkyard.v1.BuildImageRequest
+	(*NameImageRequest)(nil),        // 57: forkyard.v1.NameImageRequest
+	(*ListImagesRequest)(nil),       // 58: forkyard.v1.ListImagesRequest
+	(*ListImagesResponse)(nil),      // 59: forkyard.v1.ListImagesResponse
+	(*StatusRequest)(nil),           // 60: forkyard.v1.StatusRequest
+	(*StatusResponse)(nil),          // 61: forkyard.v1.StatusResponse
+	(*RaiseLevelRequest)(nil),       // 62: forkyard.v1.RaiseLevelRequest
+	(*RaiseLevelResponse)(nil),      // 63: forkyard.v1.RaiseLevelResponse
+	(*HostStatus)(nil),              // 64: forkyard.v1.HostStatus
+	(*Load)(nil),                    // 65: forkyard.v1.Load
+	(*EvictRequest)(nil),            // 66: forkyard.v1.EvictRequest
+	(*DrainRequest)(nil),            // 67: forkyard.v1.DrainRequest
+	(*CollectRequest)(nil),          // 68: forkyard.v1.CollectRequest
+	(*CollectResponse)(nil),         // 69: forkyard.v1.CollectResponse
+	(*FsckRequest)(nil),             // 70: forkyard.v1.FsckRequest
+	(*FsckResponse)(nil),            // 71: forkyard.v1.FsckResponse
+	(*GuestResponse)(nil),           // 72: forkyard.v1.GuestResponse
+	(*ExecRequest)(nil),             // 73: forkyard.v1.ExecRequest
+	(*Keep)(nil),                    // 74: forkyard.v1.Keep
+	(*Window)(nil),                  // 75: forkyard.v1.Window
+	(*ExecEvent)(nil),               // 76: forkyard.v1.ExecEvent
+	(*Started)(nil),                 // 77: forkyard.v1.Started
+	(*Exit)(nil),                    // 78: forkyard.v1.Exit
+	(*CommandLog)(nil),              // 79: forkyard.v1.CommandLog
+	(*PastLog)(nil),                 // 80: forkyard.v1.PastLog
+	(*Account)(nil),                 // 81: forkyard.v1.Account
+	(*ReportRequest)(nil),           // 82: forkyard.v1.ReportRequest
+	(*Report)(nil),                  // 83: forkyard.v1.Report
+	(*PastLogs)(nil),                // 84: forkyard.v1.PastLogs
+	(*LogEntry)(nil),                // 85: forkyard.v1.LogEntry
+	(*Stalled)(nil),                 // 86: forkyard.v1.Stalled
+	(*AttachRequest)(nil),           // 87: forkyard.v1.AttachRequest
+	(*InputRequest)(nil),            // 88: forkyard.v1.InputRequest
+	(*SignalRequest)(nil),           // 89: forkyard.v1.SignalRequest
+	(*ResizeRequest)(nil),           // 90: forkyard.v1.ResizeRequest
+	(*CommandInfo)(nil),             // 91: forkyard.v1.CommandInfo
+	(*ListCommandsResponse)(nil),    // 92: forkyard.v1.ListCommandsResponse
+	(*SavedCalls)(nil),              // 93: forkyard.v1.SavedCalls
+	(*ReadFileRequest)(nil),         // 94: forkyard.v1.ReadFileRequest
+	(*ReadFileResponse)(nil),        // 95: forkyard.v1.ReadFileResponse
+	(*WriteFileRequest)(nil),        // 96: forkyard.v1.WriteFileRequest
+	(*WriteArchiveRequest)(nil),     // 97: forkyard.v1.WriteArchiveRequest
+	(*PathRequest)(nil),             // 98: forkyard.v1.PathRequest
+	(*MoveRequest)(nil),             // 99: forkyard.v1.MoveRequest
+	(*FileInfo)(nil),                // 100: forkyard.v1.FileInfo
+	(*StatResponse)(nil),            // 101: forkyard.v1.StatResponse
+	(*ListDirResponse)(nil),         // 102: forkyard.v1.ListDirResponse
+	(*DialRequest)(nil),             // 103: forkyard.v1.DialRequest
+	(*DialResponse)(nil),            // 104: forkyard.v1.DialResponse
+	nil,                             // 105: forkyard.v1.Spec.EnvEntry
+	nil,                             // 106: forkyard.v1.Spec.ServicesEntry
+	(*RunOptions_Ulimit)(nil),       // 107: forkyard.v1.RunOptions.Ulimit
+	(*RunOptions_Tmpfs)(nil),        // 108: forkyard.v1.RunOptions.Tmpfs
+	nil,                             // 109: forkyard.v1.Container.EnvEntry
+	nil,                             // 110: forkyard.v1.Service.HeadersEntry
+	nil,                             // 111: forkyard.v1.Sandbox.LabelsEntry
+	nil,                             // 112: forkyard.v1.Snapshot.LabelsEntry
+	nil,                             // 113: forkyard.v1.ForkRequest.LabelsEntry
+	nil,                             // 114: forkyard.v1.ForkRequest.DigestsEntry
+	nil,                             // 115: forkyard.v1.DeleteSnapshotsRequest.LabelsEntry
+	nil,                             // 116: forkyard.v1.ListRequest.LabelsEntry
+	nil,                             // 117: forkyard.v1.UpdateRequest.LabelsEntry
+	nil,                             // 118: forkyard.v1.BatchRequest.LabelsEntry
+	nil,                             // 119: forkyard.v1.BatchRequest.GenerationsEntry
+	nil,                             // 120: forkyard.v1.BatchRequest.ServicesEntry
+	nil,                             // 121: forkyard.v1.TakeSnapshotRequest.LabelsEntry
+	nil,                             // 122: forkyard.v1.RollbackRequest.DigestsEntry
+	nil,                             // 123: forkyard.v1.BuildImageRequest.ArgsEntry
+	nil,                             // 124: forkyard.v1.StatusResponse.JanitorVersionsEntry
+	nil,                             // 125: forkyard.v1.StatusResponse.GatewayVersionsEntry
+	nil,                             // 126: forkyard.v1.ExecRequest.EnvEntry
+	nil,                             // 127: forkyard.v1.ExecRequest.SnapshotLabelsEntry
+	nil,                             // 128: forkyard.v1.PastLog.LabelsEntry
+	nil,                             // 129: forkyard.v1.ReportRequest.LabelsEntry
+	(*Report_Row)(nil),              // 130: forkyard.v1.Report.Row
+	nil,                             // 131: forkyard.v1.CommandInfo.EnvEntry
+	nil,                             // 132: forkyard.v1.WriteFileRequest.MetadataEntry
+	nil,                             // 133: forkyard.v1.FileInfo.MetadataEntry
+	(*durationpb.Duration)(nil),     // 134: google.protobuf.Duration
+	(*timestamppb.Timestamp)(nil),   // 135: google.protobuf.Timestamp
 }
 var file_api_yard_proto_depIdxs = []int32{
 	0,   // 0: forkyard.v1.Failure.kind:type_name -> forkyard.v1.Failure.Kind
-	133, // 1: forkyard.v1.Failure.retry_after:type_name -> google.protobuf.Duration
+	134, // 1: forkyard.v1.Failure.retry_after:type_name -> google.protobuf.Duration
 	8,   // 2: forkyard.v1.Failure.saved:type_name -> forkyard.v1.Saved
 	9,   // 3: forkyard.v1.Failure.salvage:type_name -> forkyard.v1.Salvage
-	77,  // 4: forkyard.v1.Failure.exit:type_name -> forkyard.v1.Exit
+	78,  // 4: forkyard.v1.Failure.exit:type_name -> forkyard.v1.Exit
 	7,   // 5: forkyard.v1.Failure.otherwise:type_name -> forkyard.v1.Failure
-	134, // 6: forkyard.v1.Saved.at:type_name -> google.protobuf.Timestamp
+	135, // 6: forkyard.v1.Saved.at:type_name -> google.protobuf.Timestamp
 	11,  // 7: forkyard.v1.Spec.limits:type_name -> forkyard.v1.Limits
 	12,  // 8: forkyard.v1.Spec.network:type_name -> forkyard.v1.Network
-	104, // 9: forkyard.v1.Spec.env:type_name -> forkyard.v1.Spec.EnvEntry
+	105, // 9: forkyard.v1.Spec.env:type_name -> forkyard.v1.Spec.EnvEntry
 	23,  // 10: forkyard.v1.Spec.startup:type_name -> forkyard.v1.Startup
-	105, // 11: forkyard.v1.Spec.services:type_name -> forkyard.v1.Spec.ServicesEntry
-	133, // 12: forkyard.v1.Spec.save_every:type_name -> google.protobuf.Duration
+	106, // 11: forkyard.v1.Spec.services:type_name -> forkyard.v1.Spec.ServicesEntry
+	134, // 12: forkyard.v1.Spec.save_every:type_name -> google.protobuf.Duration
 	21,  // 13: forkyard.v1.Spec.restrictions:type_name -> forkyard.v1.Restrictions
 	15,  // 14: forkyard.v1.Spec.containers:type_name -> forkyard.v1.Container
 	14,  // 15: forkyard.v1.Spec.run_options:type_name -> forkyard.v1.RunOptions
 	19,  // 16: forkyard.v1.RunOptions.extra_hosts:type_name -> forkyard.v1.HostEntry
-	106, // 17: forkyard.v1.RunOptions.ulimits:type_name -> forkyard.v1.RunOptions.Ulimit
-	107, // 18: forkyard.v1.RunOptions.tmpfs:type_name -> forkyard.v1.RunOptions.Tmpfs
-	108, // 19: forkyard.v1.Container.env:type_name -> forkyard.v1.Container.EnvEntry
+	107, // 17: forkyard.v1.RunOptions.ulimits:type_name -> forkyard.v1.RunOptions.Ulimit
+	108, // 18: forkyard.v1.RunOptions.tmpfs:type_name -> forkyard.v1.RunOptions.Tmpfs
+	109, // 19: forkyard.v1.Container.env:type_name -> forkyard.v1.Container.EnvEntry
 	17,  // 20: forkyard.v1.Container.mounts:type_name -> forkyard.v1.Mount
 	19,  // 21: forkyard.v1.Container.extra_hosts:type_name -> forkyard.v1.HostEntry
 	23,  // 22: forkyard.v1.Container.startup:type_name -> forkyard.v1.Startup
@@ -10476,236 +10583,237 @@ var file_api_yard_proto_depIdxs = []int32{
 	16,  // 24: forkyard.v1.Container.restart:type_name -> forkyard.v1.Restart
 	1,   // 25: forkyard.v1.ContainerStatus.state:type_name -> forkyard.v1.ContainerStatus.State
 	2,   // 26: forkyard.v1.Dependency.condition:type_name -> forkyard.v1.Dependency.Condition
-	109, // 27: forkyard.v1.Service.headers:type_name -> forkyard.v1.Service.HeadersEntry
-	3,   // 28: forkyard.v1.Sandbox.state:type_name -> forkyard.v1.Sandbox.State
-	13,  // 29: forkyard.v1.Sandbox.spec:type_name -> forkyard.v1.Spec
-	110, // 30: forkyard.v1.Sandbox.labels:type_name -> forkyard.v1.Sandbox.LabelsEntry
-	8,   // 31: forkyard.v1.Sandbox.saved:type_name -> forkyard.v1.Saved
-	134, // 32: forkyard.v1.Sandbox.created:type_name -> google.protobuf.Timestamp
-	134, // 33: forkyard.v1.Sandbox.expires:type_name -> google.protobuf.Timestamp
-	25,  // 34: forkyard.v1.Sandbox.usage:type_name -> forkyard.v1.Usage
-	133, // 35: forkyard.v1.Sandbox.ttl:type_name -> google.protobuf.Duration
-	18,  // 36: forkyard.v1.Usage.containers:type_name -> forkyard.v1.ContainerStatus
-	13,  // 37: forkyard.v1.Snapshot.spec:type_name -> forkyard.v1.Spec
-	111, // 38: forkyard.v1.Snapshot.labels:type_name -> forkyard.v1.Snapshot.LabelsEntry
-	134, // 39: forkyard.v1.Snapshot.created:type_name -> google.protobuf.Timestamp
-	134, // 40: forkyard.v1.Snapshot.expires:type_name -> google.protobuf.Timestamp
-	10,  // 41: forkyard.v1.Snapshot.timing:type_name -> forkyard.v1.Timing
-	13,  // 42: forkyard.v1.Image.spec:type_name -> forkyard.v1.Spec
-	134, // 43: forkyard.v1.Image.created:type_name -> google.protobuf.Timestamp
-	27,  // 44: forkyard.v1.GetRequest.only_if:type_name -> forkyard.v1.Image
-	31,  // 45: forkyard.v1.ForkRequest.replaces:type_name -> forkyard.v1.Replaced
-	13,  // 46: forkyard.v1.ForkRequest.spec:type_name -> forkyard.v1.Spec
-	112, // 47: forkyard.v1.ForkRequest.labels:type_name -> forkyard.v1.ForkRequest.LabelsEntry
-	133, // 48: forkyard.v1.ForkRequest.ttl:type_name -> google.protobuf.Duration
-	133, // 49: forkyard.v1.ForkRequest.queue:type_name -> google.protobuf.Duration
-	33,  // 50: forkyard.v1.ForkRequest.grafts:type_name -> forkyard.v1.Graft
-	113, // 51: forkyard.v1.ForkRequest.digests:type_name -> forkyard.v1.ForkRequest.DigestsEntry
-	27,  // 52: forkyard.v1.ForkRequest.only_if:type_name -> forkyard.v1.Image
-	114, // 53: forkyard.v1.DeleteSnapshotsRequest.labels:type_name -> forkyard.v1.DeleteSnapshotsRequest.LabelsEntry
-	133, // 54: forkyard.v1.RenewRunRequest.lease:type_name -> google.protobuf.Duration
-	133, // 55: forkyard.v1.RenewRunRequest.keep:type_name -> google.protobuf.Duration
-	37,  // 56: forkyard.v1.RenewRunRequest.last:type_name -> forkyard.v1.Renewal
-	134, // 57: forkyard.v1.Renewal.at:type_name -> google.protobuf.Timestamp
-	134, // 58: forkyard.v1.Renewal.others_lapse:type_name -> google.protobuf.Timestamp
-	134, // 59: forkyard.v1.Renewal.others_end:type_name -> google.protobuf.Timestamp
-	24,  // 60: forkyard.v1.ForkResponse.sandboxes:type_name -> forkyard.v1.Sandbox
-	10,  // 61: forkyard.v1.ForkResponse.timing:type_name -> forkyard.v1.Timing
-	115, // 62: forkyard.v1.ListRequest.labels:type_name -> forkyard.v1.ListRequest.LabelsEntry
-	24,  // 63: forkyard.v1.ListSandboxesResponse.sandboxes:type_name -> forkyard.v1.Sandbox
-	26,  // 64: forkyard.v1.ListSnapshotsResponse.snapshots:type_name -> forkyard.v1.Snapshot
-	28,  // 65: forkyard.v1.UpdateRequest.target:type_name -> forkyard.v1.Target
-	133, // 66: forkyard.v1.UpdateRequest.ttl:type_name -> google.protobuf.Duration
-	12,  // 67: forkyard.v1.UpdateRequest.network:type_name -> forkyard.v1.Network
-	116, // 68: forkyard.v1.UpdateRequest.labels:type_name -> forkyard.v1.UpdateRequest.LabelsEntry
-	117, // 69: forkyard.v1.BatchRequest.labels:type_name -> forkyard.v1.BatchRequest.LabelsEntry
-	133, // 70: forkyard.v1.BatchRequest.queue:type_name -> google.protobuf.Duration
-	133, // 71: forkyard.v1.BatchRequest.deadline:type_name -> google.protobuf.Duration
-	118, // 72: forkyard.v1.BatchRequest.generations:type_name -> forkyard.v1.BatchRequest.GenerationsEntry
-	119, // 73: forkyard.v1.BatchRequest.services:type_name -> forkyard.v1.BatchRequest.ServicesEntry
-	47,  // 74: forkyard.v1.Progress.outcomes:type_name -> forkyard.v1.Outcome
-	7,   // 75: forkyard.v1.Outcome.failure:type_name -> forkyard.v1.Failure
-	10,  // 76: forkyard.v1.Outcome.timing:type_name -> forkyard.v1.Timing
-	28,  // 77: forkyard.v1.TakeSnapshotRequest.target:type_name -> forkyard.v1.Target
-	120, // 78: forkyard.v1.TakeSnapshotRequest.labels:type_name -> forkyard.v1.TakeSnapshotRequest.LabelsEntry
-	133, // 79: forkyard.v1.TakeSnapshotRequest.ttl:type_name -> google.protobuf.Duration
-	28,  // 80: forkyard.v1.RollbackRequest.target:type_name -> forkyard.v1.Target
-	121, // 81: forkyard.v1.RollbackRequest.digests:type_name -> forkyard.v1.RollbackRequest.DigestsEntry
-	52,  // 82: forkyard.v1.DiffResponse.changes:type_name -> forkyard.v1.Change
-	4,   // 83: forkyard.v1.Change.kind:type_name -> forkyard.v1.Change.Kind
-	13,  // 84: forkyard.v1.ImportImageRequest.spec:type_name -> forkyard.v1.Spec
-	122, // 85: forkyard.v1.BuildImageRequest.args:type_name -> forkyard.v1.BuildImageRequest.ArgsEntry
-	12,  // 86: forkyard.v1.BuildImageRequest.network:type_name -> forkyard.v1.Network
-	27,  // 87: forkyard.v1.NameImageRequest.only_if:type_name -> forkyard.v1.Image
-	27,  // 88: forkyard.v1.ListImagesResponse.images:type_name -> forkyard.v1.Image
-	63,  // 89: forkyard.v1.StatusResponse.hosts:type_name -> forkyard.v1.HostStatus
-	123, // 90: forkyard.v1.StatusResponse.janitor_versions:type_name -> forkyard.v1.StatusResponse.JanitorVersionsEntry
-	124, // 91: forkyard.v1.StatusResponse.gateway_versions:type_name -> forkyard.v1.StatusResponse.GatewayVersionsEntry
-	64,  // 92: forkyard.v1.HostStatus.load:type_name -> forkyard.v1.Load
-	85,  // 93: forkyard.v1.GuestResponse.stalled:type_name -> forkyard.v1.Stalled
-	28,  // 94: forkyard.v1.ExecRequest.target:type_name -> forkyard.v1.Target
-	125, // 95: forkyard.v1.ExecRequest.env:type_name -> forkyard.v1.ExecRequest.EnvEntry
-	133, // 96: forkyard.v1.ExecRequest.timeout:type_name -> google.protobuf.Duration
-	74,  // 97: forkyard.v1.ExecRequest.pty:type_name -> forkyard.v1.Window
-	126, // 98: forkyard.v1.ExecRequest.snapshot_labels:type_name -> forkyard.v1.ExecRequest.SnapshotLabelsEntry
-	73,  // 99: forkyard.v1.ExecRequest.keep:type_name -> forkyard.v1.Keep
-	76,  // 100: forkyard.v1.ExecEvent.started:type_name -> forkyard.v1.Started
-	77,  // 101: forkyard.v1.ExecEvent.exit:type_name -> forkyard.v1.Exit
-	85,  // 102: forkyard.v1.Started.stalled:type_name -> forkyard.v1.Stalled
-	26,  // 103: forkyard.v1.Exit.snapshot:type_name -> forkyard.v1.Snapshot
-	10,  // 104: forkyard.v1.Exit.timing:type_name -> forkyard.v1.Timing
-	85,  // 105: forkyard.v1.Exit.stalled:type_name -> forkyard.v1.Stalled
-	84,  // 106: forkyard.v1.CommandLog.entries:type_name -> forkyard.v1.LogEntry
-	127, // 107: forkyard.v1.PastLog.labels:type_name -> forkyard.v1.PastLog.LabelsEntry
-	134, // 108: forkyard.v1.PastLog.ended:type_name -> google.protobuf.Timestamp
-	78,  // 109: forkyard.v1.PastLog.log:type_name -> forkyard.v1.CommandLog
-	80,  // 110: forkyard.v1.PastLog.account:type_name -> forkyard.v1.Account
-	85,  // 111: forkyard.v1.Account.lost:type_name -> forkyard.v1.Stalled
-	128, // 112: forkyard.v1.ReportRequest.labels:type_name -> forkyard.v1.ReportRequest.LabelsEntry
-	80,  // 113: forkyard.v1.Report.total:type_name -> forkyard.v1.Account
-	129, // 114: forkyard.v1.Report.groups:type_name -> forkyard.v1.Report.Row
-	129, // 115: forkyard.v1.Report.slowest:type_name -> forkyard.v1.Report.Row
-	79,  // 116: forkyard.v1.PastLogs.logs:type_name -> forkyard.v1.PastLog
-	134, // 117: forkyard.v1.LogEntry.started:type_name -> google.protobuf.Timestamp
-	77,  // 118: forkyard.v1.LogEntry.exit:type_name -> forkyard.v1.Exit
-	28,  // 119: forkyard.v1.AttachRequest.target:type_name -> forkyard.v1.Target
-	28,  // 120: forkyard.v1.InputRequest.target:type_name -> forkyard.v1.Target
-	28,  // 121: forkyard.v1.SignalRequest.target:type_name -> forkyard.v1.Target
-	28,  // 122: forkyard.v1.ResizeRequest.target:type_name -> forkyard.v1.Target
-	74,  // 123: forkyard.v1.ResizeRequest.window:type_name -> forkyard.v1.Window
-	130, // 124: forkyard.v1.CommandInfo.env:type_name -> forkyard.v1.CommandInfo.EnvEntry
-	90,  // 125: forkyard.v1.ListCommandsResponse.commands:type_name -> forkyard.v1.CommandInfo
-	90,  // 126: forkyard.v1.ListCommandsResponse.ended:type_name -> forkyard.v1.CommandInfo
-	92,  // 127: forkyard.v1.ListCommandsResponse.started_from:type_name -> forkyard.v1.SavedCalls
-	18,  // 128: forkyard.v1.ListCommandsResponse.containers:type_name -> forkyard.v1.ContainerStatus
-	28,  // 129: forkyard.v1.ReadFileRequest.target:type_name -> forkyard.v1.Target
-	28,  // 130: forkyard.v1.WriteFileRequest.target:type_name -> forkyard.v1.Target
-	131, // 131: forkyard.v1.WriteFileRequest.metadata:type_name -> forkyard.v1.WriteFileRequest.MetadataEntry
-	28,  // 132: forkyard.v1.WriteArchiveRequest.target:type_name -> forkyard.v1.Target
-	5,   // 133: forkyard.v1.WriteArchiveRequest.links:type_name -> forkyard.v1.WriteArchiveRequest.Links
-	28,  // 134: forkyard.v1.PathRequest.target:type_name -> forkyard.v1.Target
-	28,  // 135: forkyard.v1.MoveRequest.target:type_name -> forkyard.v1.Target
-	134, // 136: forkyard.v1.FileInfo.modified:type_name -> google.protobuf.Timestamp
-	132, // 137: forkyard.v1.FileInfo.metadata:type_name -> forkyard.v1.FileInfo.MetadataEntry
-	99,  // 138: forkyard.v1.StatResponse.info:type_name -> forkyard.v1.FileInfo
-	99,  // 139: forkyard.v1.ListDirResponse.entries:type_name -> forkyard.v1.FileInfo
-	28,  // 140: forkyard.v1.DialRequest.target:type_name -> forkyard.v1.Target
-	22,  // 141: forkyard.v1.Spec.ServicesEntry.value:type_name -> forkyard.v1.Service
-	22,  // 142: forkyard.v1.BatchRequest.ServicesEntry.value:type_name -> forkyard.v1.Service
-	80,  // 143: forkyard.v1.Report.Row.account:type_name -> forkyard.v1.Account
-	30,  // 144: forkyard.v1.Yard.Fork:input_type -> forkyard.v1.ForkRequest
-	39,  // 145: forkyard.v1.Yard.AbandonFork:input_type -> forkyard.v1.AbandonForkRequest
-	6,   // 146: forkyard.v1.Yard.WatchSilence:input_type -> forkyard.v1.Empty
-	29,  // 147: forkyard.v1.Yard.GetSandbox:input_type -> forkyard.v1.GetRequest
-	41,  // 148: forkyard.v1.Yard.ListSandboxes:input_type -> forkyard.v1.ListRequest
-	44,  // 149: forkyard.v1.Yard.Update:input_type -> forkyard.v1.UpdateRequest
-	45,  // 150: forkyard.v1.Yard.Pause:input_type -> forkyard.v1.BatchRequest
-	45,  // 151: forkyard.v1.Yard.Hold:input_type -> forkyard.v1.BatchRequest
-	45,  // 152: forkyard.v1.Yard.Resume:input_type -> forkyard.v1.BatchRequest
-	45,  // 153: forkyard.v1.Yard.Destroy:input_type -> forkyard.v1.BatchRequest
-	45,  // 154: forkyard.v1.Yard.Park:input_type -> forkyard.v1.BatchRequest
-	48,  // 155: forkyard.v1.Yard.TakeSnapshot:input_type -> forkyard.v1.TakeSnapshotRequest
-	49,  // 156: forkyard.v1.Yard.Rollback:input_type -> forkyard.v1.RollbackRequest
-	29,  // 157: forkyard.v1.Yard.GetSnapshot:input_type -> forkyard.v1.GetRequest
-	41,  // 158: forkyard.v1.Yard.ListSnapshots:input_type -> forkyard.v1.ListRequest
-	29,  // 159: forkyard.v1.Yard.DeleteSnapshot:input_type -> forkyard.v1.GetRequest
-	34,  // 160: forkyard.v1.Yard.DeleteSnapshots:input_type -> forkyard.v1.DeleteSnapshotsRequest
-	50,  // 161: forkyard.v1.Yard.Diff:input_type -> forkyard.v1.DiffRequest
-	29,  // 162: forkyard.v1.Yard.GetLog:input_type -> forkyard.v1.GetRequest
-	41,  // 163: forkyard.v1.Yard.ListLogs:input_type -> forkyard.v1.ListRequest
-	81,  // 164: forkyard.v1.Yard.GetReport:input_type -> forkyard.v1.ReportRequest
-	36,  // 165: forkyard.v1.Yard.RenewRun:input_type -> forkyard.v1.RenewRunRequest
-	29,  // 166: forkyard.v1.Yard.ForgetRun:input_type -> forkyard.v1.GetRequest
-	53,  // 167: forkyard.v1.Yard.ImportImage:input_type -> forkyard.v1.ImportImageRequest
-	54,  // 168: forkyard.v1.Yard.PullImage:input_type -> forkyard.v1.PullImageRequest
-	55,  // 169: forkyard.v1.Yard.BuildImage:input_type -> forkyard.v1.BuildImageRequest
-	56,  // 170: forkyard.v1.Yard.NameImage:input_type -> forkyard.v1.NameImageRequest
-	29,  // 171: forkyard.v1.Yard.GetImage:input_type -> forkyard.v1.GetRequest
-	57,  // 172: forkyard.v1.Yard.ListImages:input_type -> forkyard.v1.ListImagesRequest
-	29,  // 173: forkyard.v1.Yard.DeleteImage:input_type -> forkyard.v1.GetRequest
-	59,  // 174: forkyard.v1.Yard.Status:input_type -> forkyard.v1.StatusRequest
-	65,  // 175: forkyard.v1.Yard.Evict:input_type -> forkyard.v1.EvictRequest
-	66,  // 176: forkyard.v1.Yard.Drain:input_type -> forkyard.v1.DrainRequest
-	29,  // 177: forkyard.v1.Yard.ForgetHost:input_type -> forkyard.v1.GetRequest
-	67,  // 178: forkyard.v1.Yard.Collect:input_type -> forkyard.v1.CollectRequest
-	69,  // 179: forkyard.v1.Yard.Fsck:input_type -> forkyard.v1.FsckRequest
-	38,  // 180: forkyard.v1.Yard.DeclareRestore:input_type -> forkyard.v1.DeclareRestoreRequest
-	61,  // 181: forkyard.v1.Yard.RaiseLevel:input_type -> forkyard.v1.RaiseLevelRequest
-	72,  // 182: forkyard.v1.Guest.Exec:input_type -> forkyard.v1.ExecRequest
-	86,  // 183: forkyard.v1.Guest.Attach:input_type -> forkyard.v1.AttachRequest
-	87,  // 184: forkyard.v1.Guest.Input:input_type -> forkyard.v1.InputRequest
-	88,  // 185: forkyard.v1.Guest.Signal:input_type -> forkyard.v1.SignalRequest
-	89,  // 186: forkyard.v1.Guest.Resize:input_type -> forkyard.v1.ResizeRequest
-	28,  // 187: forkyard.v1.Guest.ListCommands:input_type -> forkyard.v1.Target
-	93,  // 188: forkyard.v1.Guest.ReadFile:input_type -> forkyard.v1.ReadFileRequest
-	95,  // 189: forkyard.v1.Guest.WriteFile:input_type -> forkyard.v1.WriteFileRequest
-	96,  // 190: forkyard.v1.Guest.WriteArchive:input_type -> forkyard.v1.WriteArchiveRequest
-	97,  // 191: forkyard.v1.Guest.ReadArchive:input_type -> forkyard.v1.PathRequest
-	97,  // 192: forkyard.v1.Guest.Stat:input_type -> forkyard.v1.PathRequest
-	97,  // 193: forkyard.v1.Guest.ListDir:input_type -> forkyard.v1.PathRequest
-	97,  // 194: forkyard.v1.Guest.MakeDir:input_type -> forkyard.v1.PathRequest
-	97,  // 195: forkyard.v1.Guest.Remove:input_type -> forkyard.v1.PathRequest
-	98,  // 196: forkyard.v1.Guest.Move:input_type -> forkyard.v1.MoveRequest
-	102, // 197: forkyard.v1.Guest.Dial:input_type -> forkyard.v1.DialRequest
-	40,  // 198: forkyard.v1.Yard.Fork:output_type -> forkyard.v1.ForkResponse
-	6,   // 199: forkyard.v1.Yard.AbandonFork:output_type -> forkyard.v1.Empty
-	32,  // 200: forkyard.v1.Yard.WatchSilence:output_type -> forkyard.v1.Silence
-	24,  // 201: forkyard.v1.Yard.GetSandbox:output_type -> forkyard.v1.Sandbox
-	42,  // 202: forkyard.v1.Yard.ListSandboxes:output_type -> forkyard.v1.ListSandboxesResponse
-	24,  // 203: forkyard.v1.Yard.Update:output_type -> forkyard.v1.Sandbox
-	46,  // 204: forkyard.v1.Yard.Pause:output_type -> forkyard.v1.Progress
-	46,  // 205: forkyard.v1.Yard.Hold:output_type -> forkyard.v1.Progress
-	46,  // 206: forkyard.v1.Yard.Resume:output_type -> forkyard.v1.Progress
-	46,  // 207: forkyard.v1.Yard.Destroy:output_type -> forkyard.v1.Progress
-	46,  // 208: forkyard.v1.Yard.Park:output_type -> forkyard.v1.Progress
-	26,  // 209: forkyard.v1.Yard.TakeSnapshot:output_type -> forkyard.v1.Snapshot
-	24,  // 210: forkyard.v1.Yard.Rollback:output_type -> forkyard.v1.Sandbox
-	26,  // 211: forkyard.v1.Yard.GetSnapshot:output_type -> forkyard.v1.Snapshot
-	43,  // 212: forkyard.v1.Yard.ListSnapshots:output_type -> forkyard.v1.ListSnapshotsResponse
-	6,   // 213: forkyard.v1.Yard.DeleteSnapshot:output_type -> forkyard.v1.Empty
-	35,  // 214: forkyard.v1.Yard.DeleteSnapshots:output_type -> forkyard.v1.DeleteSnapshotsResponse
-	51,  // 215: forkyard.v1.Yard.Diff:output_type -> forkyard.v1.DiffResponse
-	78,  // 216: forkyard.v1.Yard.GetLog:output_type -> forkyard.v1.CommandLog
-	83,  // 217: forkyard.v1.Yard.ListLogs:output_type -> forkyard.v1.PastLogs
-	82,  // 218: forkyard.v1.Yard.GetReport:output_type -> forkyard.v1.Report
-	37,  // 219: forkyard.v1.Yard.RenewRun:output_type -> forkyard.v1.Renewal
-	6,   // 220: forkyard.v1.Yard.ForgetRun:output_type -> forkyard.v1.Empty
-	27,  // 221: forkyard.v1.Yard.ImportImage:output_type -> forkyard.v1.Image
-	27,  // 222: forkyard.v1.Yard.PullImage:output_type -> forkyard.v1.Image
-	27,  // 223: forkyard.v1.Yard.BuildImage:output_type -> forkyard.v1.Image
-	27,  // 224: forkyard.v1.Yard.NameImage:output_type -> forkyard.v1.Image
-	27,  // 225: forkyard.v1.Yard.GetImage:output_type -> forkyard.v1.Image
-	58,  // 226: forkyard.v1.Yard.ListImages:output_type -> forkyard.v1.ListImagesResponse
-	6,   // 227: forkyard.v1.Yard.DeleteImage:output_type -> forkyard.v1.Empty
-	60,  // 228: forkyard.v1.Yard.Status:output_type -> forkyard.v1.StatusResponse
-	6,   // 229: forkyard.v1.Yard.Evict:output_type -> forkyard.v1.Empty
-	46,  // 230: forkyard.v1.Yard.Drain:output_type -> forkyard.v1.Progress
-	6,   // 231: forkyard.v1.Yard.ForgetHost:output_type -> forkyard.v1.Empty
-	68,  // 232: forkyard.v1.Yard.Collect:output_type -> forkyard.v1.CollectResponse
-	70,  // 233: forkyard.v1.Yard.Fsck:output_type -> forkyard.v1.FsckResponse
-	6,   // 234: forkyard.v1.Yard.DeclareRestore:output_type -> forkyard.v1.Empty
-	62,  // 235: forkyard.v1.Yard.RaiseLevel:output_type -> forkyard.v1.RaiseLevelResponse
-	75,  // 236: forkyard.v1.Guest.Exec:output_type -> forkyard.v1.ExecEvent
-	75,  // 237: forkyard.v1.Guest.Attach:output_type -> forkyard.v1.ExecEvent
-	71,  // 238: forkyard.v1.Guest.Input:output_type -> forkyard.v1.GuestResponse
-	71,  // 239: forkyard.v1.Guest.Signal:output_type -> forkyard.v1.GuestResponse
-	71,  // 240: forkyard.v1.Guest.Resize:output_type -> forkyard.v1.GuestResponse
-	91,  // 241: forkyard.v1.Guest.ListCommands:output_type -> forkyard.v1.ListCommandsResponse
-	94,  // 242: forkyard.v1.Guest.ReadFile:output_type -> forkyard.v1.ReadFileResponse
-	71,  // 243: forkyard.v1.Guest.WriteFile:output_type -> forkyard.v1.GuestResponse
-	71,  // 244: forkyard.v1.Guest.WriteArchive:output_type -> forkyard.v1.GuestResponse
-	94,  // 245: forkyard.v1.Guest.ReadArchive:output_type -> forkyard.v1.ReadFileResponse
-	100, // 246: forkyard.v1.Guest.Stat:output_type -> forkyard.v1.StatResponse
-	101, // 247: forkyard.v1.Guest.ListDir:output_type -> forkyard.v1.ListDirResponse
-	71,  // 248: forkyard.v1.Guest.MakeDir:output_type -> forkyard.v1.GuestResponse
-	71,  // 249: forkyard.v1.Guest.Remove:output_type -> forkyard.v1.GuestResponse
-	71,  // 250: forkyard.v1.Guest.Move:output_type -> forkyard.v1.GuestResponse
-	103, // 251: forkyard.v1.Guest.Dial:output_type -> forkyard.v1.DialResponse
-	198, // [198:252] is the sub-list for method output_type
-	144, // [144:198] is the sub-list for method input_type
-	144, // [144:144] is the sub-list for extension type_name
-	144, // [144:144] is the sub-list for extension extendee
-	0,   // [0:144] is the sub-list for field type_name
+	110, // 27: forkyard.v1.Service.headers:type_name -> forkyard.v1.Service.HeadersEntry
+	24,  // 28: forkyard.v1.Startup.health_times:type_name -> forkyard.v1.HealthTimes
+	3,   // 29: forkyard.v1.Sandbox.state:type_name -> forkyard.v1.Sandbox.State
+	13,  // 30: forkyard.v1.Sandbox.spec:type_name -> forkyard.v1.Spec
+	111, // 31: forkyard.v1.Sandbox.labels:type_name -> forkyard.v1.Sandbox.LabelsEntry
+	8,   // 32: forkyard.v1.Sandbox.saved:type_name -> forkyard.v1.Saved
+	135, // 33: forkyard.v1.Sandbox.created:type_name -> google.protobuf.Timestamp
+	135, // 34: forkyard.v1.Sandbox.expires:type_name -> google.protobuf.Timestamp
+	26,  // 35: forkyard.v1.Sandbox.usage:type_name -> forkyard.v1.Usage
+	134, // 36: forkyard.v1.Sandbox.ttl:type_name -> google.protobuf.Duration
+	18,  // 37: forkyard.v1.Usage.containers:type_name -> forkyard.v1.ContainerStatus
+	13,  // 38: forkyard.v1.Snapshot.spec:type_name -> forkyard.v1.Spec
+	112, // 39: forkyard.v1.Snapshot.labels:type_name -> forkyard.v1.Snapshot.LabelsEntry
+	135, // 40: forkyard.v1.Snapshot.created:type_name -> google.protobuf.Timestamp
+	135, // 41: forkyard.v1.Snapshot.expires:type_name -> google.protobuf.Timestamp
+	10,  // 42: forkyard.v1.Snapshot.timing:type_name -> forkyard.v1.Timing
+	13,  // 43: forkyard.v1.Image.spec:type_name -> forkyard.v1.Spec
+	135, // 44: forkyard.v1.Image.created:type_name -> google.protobuf.Timestamp
+	28,  // 45: forkyard.v1.GetRequest.only_if:type_name -> forkyard.v1.Image
+	32,  // 46: forkyard.v1.ForkRequest.replaces:type_name -> forkyard.v1.Replaced
+	13,  // 47: forkyard.v1.ForkRequest.spec:type_name -> forkyard.v1.Spec
+	113, // 48: forkyard.v1.ForkRequest.labels:type_name -> forkyard.v1.ForkRequest.LabelsEntry
+	134, // 49: forkyard.v1.ForkRequest.ttl:type_name -> google.protobuf.Duration
+	134, // 50: forkyard.v1.ForkRequest.queue:type_name -> google.protobuf.Duration
+	34,  // 51: forkyard.v1.ForkRequest.grafts:type_name -> forkyard.v1.Graft
+	114, // 52: forkyard.v1.ForkRequest.digests:type_name -> forkyard.v1.ForkRequest.DigestsEntry
+	28,  // 53: forkyard.v1.ForkRequest.only_if:type_name -> forkyard.v1.Image
+	115, // 54: forkyard.v1.DeleteSnapshotsRequest.labels:type_name -> forkyard.v1.DeleteSnapshotsRequest.LabelsEntry
+	134, // 55: forkyard.v1.RenewRunRequest.lease:type_name -> google.protobuf.Duration
+	134, // 56: forkyard.v1.RenewRunRequest.keep:type_name -> google.protobuf.Duration
+	38,  // 57: forkyard.v1.RenewRunRequest.last:type_name -> forkyard.v1.Renewal
+	135, // 58: forkyard.v1.Renewal.at:type_name -> google.protobuf.Timestamp
+	135, // 59: forkyard.v1.Renewal.others_lapse:type_name -> google.protobuf.Timestamp
+	135, // 60: forkyard.v1.Renewal.others_end:type_name -> google.protobuf.Timestamp
+	25,  // 61: forkyard.v1.ForkResponse.sandboxes:type_name -> forkyard.v1.Sandbox
+	10,  // 62: forkyard.v1.ForkResponse.timing:type_name -> forkyard.v1.Timing
+	116, // 63: forkyard.v1.ListRequest.labels:type_name -> forkyard.v1.ListRequest.LabelsEntry
+	25,  // 64: forkyard.v1.ListSandboxesResponse.sandboxes:type_name -> forkyard.v1.Sandbox
+	27,  // 65: forkyard.v1.ListSnapshotsResponse.snapshots:type_name -> forkyard.v1.Snapshot
+	29,  // 66: forkyard.v1.UpdateRequest.target:type_name -> forkyard.v1.Target
+	134, // 67: forkyard.v1.UpdateRequest.ttl:type_name -> google.protobuf.Duration
+	12,  // 68: forkyard.v1.UpdateRequest.network:type_name -> forkyard.v1.Network
+	117, // 69: forkyard.v1.UpdateRequest.labels:type_name -> forkyard.v1.UpdateRequest.LabelsEntry
+	118, // 70: forkyard.v1.BatchRequest.labels:type_name -> forkyard.v1.BatchRequest.LabelsEntry
+	134, // 71: forkyard.v1.BatchRequest.queue:type_name -> google.protobuf.Duration
+	134, // 72: forkyard.v1.BatchRequest.deadline:type_name -> google.protobuf.Duration
+	119, // 73: forkyard.v1.BatchRequest.generations:type_name -> forkyard.v1.BatchRequest.GenerationsEntry
+	120, // 74: forkyard.v1.BatchRequest.services:type_name -> forkyard.v1.BatchRequest.ServicesEntry
+	48,  // 75: forkyard.v1.Progress.outcomes:type_name -> forkyard.v1.Outcome
+	7,   // 76: forkyard.v1.Outcome.failure:type_name -> forkyard.v1.Failure
+	10,  // 77: forkyard.v1.Outcome.timing:type_name -> forkyard.v1.Timing
+	29,  // 78: forkyard.v1.TakeSnapshotRequest.target:type_name -> forkyard.v1.Target
+	121, // 79: forkyard.v1.TakeSnapshotRequest.labels:type_name -> forkyard.v1.TakeSnapshotRequest.LabelsEntry
+	134, // 80: forkyard.v1.TakeSnapshotRequest.ttl:type_name -> google.protobuf.Duration
+	29,  // 81: forkyard.v1.RollbackRequest.target:type_name -> forkyard.v1.Target
+	122, // 82: forkyard.v1.RollbackRequest.digests:type_name -> forkyard.v1.RollbackRequest.DigestsEntry
+	53,  // 83: forkyard.v1.DiffResponse.changes:type_name -> forkyard.v1.Change
+	4,   // 84: forkyard.v1.Change.kind:type_name -> forkyard.v1.Change.Kind
+	13,  // 85: forkyard.v1.ImportImageRequest.spec:type_name -> forkyard.v1.Spec
+	123, // 86: forkyard.v1.BuildImageRequest.args:type_name -> forkyard.v1.BuildImageRequest.ArgsEntry
+	12,  // 87: forkyard.v1.BuildImageRequest.network:type_name -> forkyard.v1.Network
+	28,  // 88: forkyard.v1.NameImageRequest.only_if:type_name -> forkyard.v1.Image
+	28,  // 89: forkyard.v1.ListImagesResponse.images:type_name -> forkyard.v1.Image
+	64,  // 90: forkyard.v1.StatusResponse.hosts:type_name -> forkyard.v1.HostStatus
+	124, // 91: forkyard.v1.StatusResponse.janitor_versions:type_name -> forkyard.v1.StatusResponse.JanitorVersionsEntry
+	125, // 92: forkyard.v1.StatusResponse.gateway_versions:type_name -> forkyard.v1.StatusResponse.GatewayVersionsEntry
+	65,  // 93: forkyard.v1.HostStatus.load:type_name -> forkyard.v1.Load
+	86,  // 94: forkyard.v1.GuestResponse.stalled:type_name -> forkyard.v1.Stalled
+	29,  // 95: forkyard.v1.ExecRequest.target:type_name -> forkyard.v1.Target
+	126, // 96: forkyard.v1.ExecRequest.env:type_name -> forkyard.v1.ExecRequest.EnvEntry
+	134, // 97: forkyard.v1.ExecRequest.timeout:type_name -> google.protobuf.Duration
+	75,  // 98: forkyard.v1.ExecRequest.pty:type_name -> forkyard.v1.Window
+	127, // 99: forkyard.v1.ExecRequest.snapshot_labels:type_name -> forkyard.v1.ExecRequest.SnapshotLabelsEntry
+	74,  // 100: forkyard.v1.ExecRequest.keep:type_name -> forkyard.v1.Keep
+	77,  // 101: forkyard.v1.ExecEvent.started:type_name -> forkyard.v1.Started
+	78,  // 102: forkyard.v1.ExecEvent.exit:type_name -> forkyard.v1.Exit
+	86,  // 103: forkyard.v1.Started.stalled:type_name -> forkyard.v1.Stalled
+	27,  // 104: forkyard.v1.Exit.snapshot:type_name -> forkyard.v1.Snapshot
+	10,  // 105: forkyard.v1.Exit.timing:type_name -> forkyard.v1.Timing
+	86,  // 106: forkyard.v1.Exit.stalled:type_name -> forkyard.v1.Stalled
+	85,  // 107: forkyard.v1.CommandLog.entries:type_name -> forkyard.v1.LogEntry
+	128, // 108: forkyard.v1.PastLog.labels:type_name -> forkyard.v1.PastLog.LabelsEntry
+	135, // 109: forkyard.v1.PastLog.ended:type_name -> google.protobuf.Timestamp
+	79,  // 110: forkyard.v1.PastLog.log:type_name -> forkyard.v1.CommandLog
+	81,  // 111: forkyard.v1.PastLog.account:type_name -> forkyard.v1.Account
+	86,  // 112: forkyard.v1.Account.lost:type_name -> forkyard.v1.Stalled
+	129, // 113: forkyard.v1.ReportRequest.labels:type_name -> forkyard.v1.ReportRequest.LabelsEntry
+	81,  // 114: forkyard.v1.Report.total:type_name -> forkyard.v1.Account
+	130, // 115: forkyard.v1.Report.groups:type_name -> forkyard.v1.Report.Row
+	130, // 116: forkyard.v1.Report.slowest:type_name -> forkyard.v1.Report.Row
+	80,  // 117: forkyard.v1.PastLogs.logs:type_name -> forkyard.v1.PastLog
+	135, // 118: forkyard.v1.LogEntry.started:type_name -> google.protobuf.Timestamp
+	78,  // 119: forkyard.v1.LogEntry.exit:type_name -> forkyard.v1.Exit
+	29,  // 120: forkyard.v1.AttachRequest.target:type_name -> forkyard.v1.Target
+	29,  // 121: forkyard.v1.InputRequest.target:type_name -> forkyard.v1.Target
+	29,  // 122: forkyard.v1.SignalRequest.target:type_name -> forkyard.v1.Target
+	29,  // 123: forkyard.v1.ResizeRequest.target:type_name -> forkyard.v1.Target
+	75,  // 124: forkyard.v1.ResizeRequest.window:type_name -> forkyard.v1.Window
+	131, // 125: forkyard.v1.CommandInfo.env:type_name -> forkyard.v1.CommandInfo.EnvEntry
+	91,  // 126: forkyard.v1.ListCommandsResponse.commands:type_name -> forkyard.v1.CommandInfo
+	91,  // 127: forkyard.v1.ListCommandsResponse.ended:type_name -> forkyard.v1.CommandInfo
+	93,  // 128: forkyard.v1.ListCommandsResponse.started_from:type_name -> forkyard.v1.SavedCalls
+	18,  // 129: forkyard.v1.ListCommandsResponse.containers:type_name -> forkyard.v1.ContainerStatus
+	29,  // 130: forkyard.v1.ReadFileRequest.target:type_name -> forkyard.v1.Target
+	29,  // 131: forkyard.v1.WriteFileRequest.target:type_name -> forkyard.v1.Target
+	132, // 132: forkyard.v1.WriteFileRequest.metadata:type_name -> forkyard.v1.WriteFileRequest.MetadataEntry
+	29,  // 133: forkyard.v1.WriteArchiveRequest.target:type_name -> forkyard.v1.Target
+	5,   // 134: forkyard.v1.WriteArchiveRequest.links:type_name -> forkyard.v1.WriteArchiveRequest.Links
+	29,  // 135: forkyard.v1.PathRequest.target:type_name -> forkyard.v1.Target
+	29,  // 136: forkyard.v1.MoveRequest.target:type_name -> forkyard.v1.Target
+	135, // 137: forkyard.v1.FileInfo.modified:type_name -> google.protobuf.Timestamp
+	133, // 138: forkyard.v1.FileInfo.metadata:type_name -> forkyard.v1.FileInfo.MetadataEntry
+	100, // 139: forkyard.v1.StatResponse.info:type_name -> forkyard.v1.FileInfo
+	100, // 140: forkyard.v1.ListDirResponse.entries:type_name -> forkyard.v1.FileInfo
+	29,  // 141: forkyard.v1.DialRequest.target:type_name -> forkyard.v1.Target
+	22,  // 142: forkyard.v1.Spec.ServicesEntry.value:type_name -> forkyard.v1.Service
+	22,  // 143: forkyard.v1.BatchRequest.ServicesEntry.value:type_name -> forkyard.v1.Service
+	81,  // 144: forkyard.v1.Report.Row.account:type_name -> forkyard.v1.Account
+	31,  // 145: forkyard.v1.Yard.Fork:input_type -> forkyard.v1.ForkRequest
+	40,  // 146: forkyard.v1.Yard.AbandonFork:input_type -> forkyard.v1.AbandonForkRequest
+	6,   // 147: forkyard.v1.Yard.WatchSilence:input_type -> forkyard.v1.Empty
+	30,  // 148: forkyard.v1.Yard.GetSandbox:input_type -> forkyard.v1.GetRequest
+	42,  // 149: forkyard.v1.Yard.ListSandboxes:input_type -> forkyard.v1.ListRequest
+	45,  // 150: forkyard.v1.Yard.Update:input_type -> forkyard.v1.UpdateRequest
+	46,  // 151: forkyard.v1.Yard.Pause:input_type -> forkyard.v1.BatchRequest
+	46,  // 152: forkyard.v1.Yard.Hold:input_type -> forkyard.v1.BatchRequest
+	46,  // 153: forkyard.v1.Yard.Resume:input_type -> forkyard.v1.BatchRequest
+	46,  // 154: forkyard.v1.Yard.Destroy:input_type -> forkyard.v1.BatchRequest
+	46,  // 155: forkyard.v1.Yard.Park:input_type -> forkyard.v1.BatchRequest
+	49,  // 156: forkyard.v1.Yard.TakeSnapshot:input_type -> forkyard.v1.TakeSnapshotRequest
+	50,  // 157: forkyard.v1.Yard.Rollback:input_type -> forkyard.v1.RollbackRequest
+	30,  // 158: forkyard.v1.Yard.GetSnapshot:input_type -> forkyard.v1.GetRequest
+	42,  // 159: forkyard.v1.Yard.ListSnapshots:input_type -> forkyard.v1.ListRequest
+	30,  // 160: forkyard.v1.Yard.DeleteSnapshot:input_type -> forkyard.v1.GetRequest
+	35,  // 161: forkyard.v1.Yard.DeleteSnapshots:input_type -> forkyard.v1.DeleteSnapshotsRequest
+	51,  // 162: forkyard.v1.Yard.Diff:input_type -> forkyard.v1.DiffRequest
+	30,  // 163: forkyard.v1.Yard.GetLog:input_type -> forkyard.v1.GetRequest
+	42,  // 164: forkyard.v1.Yard.ListLogs:input_type -> forkyard.v1.ListRequest
+	82,  // 165: forkyard.v1.Yard.GetReport:input_type -> forkyard.v1.ReportRequest
+	37,  // 166: forkyard.v1.Yard.RenewRun:input_type -> forkyard.v1.RenewRunRequest
+	30,  // 167: forkyard.v1.Yard.ForgetRun:input_type -> forkyard.v1.GetRequest
+	54,  // 168: forkyard.v1.Yard.ImportImage:input_type -> forkyard.v1.ImportImageRequest
+	55,  // 169: forkyard.v1.Yard.PullImage:input_type -> forkyard.v1.PullImageRequest
+	56,  // 170: forkyard.v1.Yard.BuildImage:input_type -> forkyard.v1.BuildImageRequest
+	57,  // 171: forkyard.v1.Yard.NameImage:input_type -> forkyard.v1.NameImageRequest
+	30,  // 172: forkyard.v1.Yard.GetImage:input_type -> forkyard.v1.GetRequest
+	58,  // 173: forkyard.v1.Yard.ListImages:input_type -> forkyard.v1.ListImagesRequest
+	30,  // 174: forkyard.v1.Yard.DeleteImage:input_type -> forkyard.v1.GetRequest
+	60,  // 175: forkyard.v1.Yard.Status:input_type -> forkyard.v1.StatusRequest
+	66,  // 176: forkyard.v1.Yard.Evict:input_type -> forkyard.v1.EvictRequest
+	67,  // 177: forkyard.v1.Yard.Drain:input_type -> forkyard.v1.DrainRequest
+	30,  // 178: forkyard.v1.Yard.ForgetHost:input_type -> forkyard.v1.GetRequest
+	68,  // 179: forkyard.v1.Yard.Collect:input_type -> forkyard.v1.CollectRequest
+	70,  // 180: forkyard.v1.Yard.Fsck:input_type -> forkyard.v1.FsckRequest
+	39,  // 181: forkyard.v1.Yard.DeclareRestore:input_type -> forkyard.v1.DeclareRestoreRequest
+	62,  // 182: forkyard.v1.Yard.RaiseLevel:input_type -> forkyard.v1.RaiseLevelRequest
+	73,  // 183: forkyard.v1.Guest.Exec:input_type -> forkyard.v1.ExecRequest
+	87,  // 184: forkyard.v1.Guest.Attach:input_type -> forkyard.v1.AttachRequest
+	88,  // 185: forkyard.v1.Guest.Input:input_type -> forkyard.v1.InputRequest
+	89,  // 186: forkyard.v1.Guest.Signal:input_type -> forkyard.v1.SignalRequest
+	90,  // 187: forkyard.v1.Guest.Resize:input_type -> forkyard.v1.ResizeRequest
+	29,  // 188: forkyard.v1.Guest.ListCommands:input_type -> forkyard.v1.Target
+	94,  // 189: forkyard.v1.Guest.ReadFile:input_type -> forkyard.v1.ReadFileRequest
+	96,  // 190: forkyard.v1.Guest.WriteFile:input_type -> forkyard.v1.WriteFileRequest
+	97,  // 191: forkyard.v1.Guest.WriteArchive:input_type -> forkyard.v1.WriteArchiveRequest
+	98,  // 192: forkyard.v1.Guest.ReadArchive:input_type -> forkyard.v1.PathRequest
+	98,  // 193: forkyard.v1.Guest.Stat:input_type -> forkyard.v1.PathRequest
+	98,  // 194: forkyard.v1.Guest.ListDir:input_type -> forkyard.v1.PathRequest
+	98,  // 195: forkyard.v1.Guest.MakeDir:input_type -> forkyard.v1.PathRequest
+	98,  // 196: forkyard.v1.Guest.Remove:input_type -> forkyard.v1.PathRequest
+	99,  // 197: forkyard.v1.Guest.Move:input_type -> forkyard.v1.MoveRequest
+	103, // 198: forkyard.v1.Guest.Dial:input_type -> forkyard.v1.DialRequest
+	41,  // 199: forkyard.v1.Yard.Fork:output_type -> forkyard.v1.ForkResponse
+	6,   // 200: forkyard.v1.Yard.AbandonFork:output_type -> forkyard.v1.Empty
+	33,  // 201: forkyard.v1.Yard.WatchSilence:output_type -> forkyard.v1.Silence
+	25,  // 202: forkyard.v1.Yard.GetSandbox:output_type -> forkyard.v1.Sandbox
+	43,  // 203: forkyard.v1.Yard.ListSandboxes:output_type -> forkyard.v1.ListSandboxesResponse
+	25,  // 204: forkyard.v1.Yard.Update:output_type -> forkyard.v1.Sandbox
+	47,  // 205: forkyard.v1.Yard.Pause:output_type -> forkyard.v1.Progress
+	47,  // 206: forkyard.v1.Yard.Hold:output_type -> forkyard.v1.Progress
+	47,  // 207: forkyard.v1.Yard.Resume:output_type -> forkyard.v1.Progress
+	47,  // 208: forkyard.v1.Yard.Destroy:output_type -> forkyard.v1.Progress
+	47,  // 209: forkyard.v1.Yard.Park:output_type -> forkyard.v1.Progress
+	27,  // 210: forkyard.v1.Yard.TakeSnapshot:output_type -> forkyard.v1.Snapshot
+	25,  // 211: forkyard.v1.Yard.Rollback:output_type -> forkyard.v1.Sandbox
+	27,  // 212: forkyard.v1.Yard.GetSnapshot:output_type -> forkyard.v1.Snapshot
+	44,  // 213: forkyard.v1.Yard.ListSnapshots:output_type -> forkyard.v1.ListSnapshotsResponse
+	6,   // 214: forkyard.v1.Yard.DeleteSnapshot:output_type -> forkyard.v1.Empty
+	36,  // 215: forkyard.v1.Yard.DeleteSnapshots:output_type -> forkyard.v1.DeleteSnapshotsResponse
+	52,  // 216: forkyard.v1.Yard.Diff:output_type -> forkyard.v1.DiffResponse
+	79,  // 217: forkyard.v1.Yard.GetLog:output_type -> forkyard.v1.CommandLog
+	84,  // 218: forkyard.v1.Yard.ListLogs:output_type -> forkyard.v1.PastLogs
+	83,  // 219: forkyard.v1.Yard.GetReport:output_type -> forkyard.v1.Report
+	38,  // 220: forkyard.v1.Yard.RenewRun:output_type -> forkyard.v1.Renewal
+	6,   // 221: forkyard.v1.Yard.ForgetRun:output_type -> forkyard.v1.Empty
+	28,  // 222: forkyard.v1.Yard.ImportImage:output_type -> forkyard.v1.Image
+	28,  // 223: forkyard.v1.Yard.PullImage:output_type -> forkyard.v1.Image
+	28,  // 224: forkyard.v1.Yard.BuildImage:output_type -> forkyard.v1.Image
+	28,  // 225: forkyard.v1.Yard.NameImage:output_type -> forkyard.v1.Image
+	28,  // 226: forkyard.v1.Yard.GetImage:output_type -> forkyard.v1.Image
+	59,  // 227: forkyard.v1.Yard.ListImages:output_type -> forkyard.v1.ListImagesResponse
+	6,   // 228: forkyard.v1.Yard.DeleteImage:output_type -> forkyard.v1.Empty
+	61,  // 229: forkyard.v1.Yard.Status:output_type -> forkyard.v1.StatusResponse
+	6,   // 230: forkyard.v1.Yard.Evict:output_type -> forkyard.v1.Empty
+	47,  // 231: forkyard.v1.Yard.Drain:output_type -> forkyard.v1.Progress
+	6,   // 232: forkyard.v1.Yard.ForgetHost:output_type -> forkyard.v1.Empty
+	69,  // 233: forkyard.v1.Yard.Collect:output_type -> forkyard.v1.CollectResponse
+	71,  // 234: forkyard.v1.Yard.Fsck:output_type -> forkyard.v1.FsckResponse
+	6,   // 235: forkyard.v1.Yard.DeclareRestore:output_type -> forkyard.v1.Empty
+	63,  // 236: forkyard.v1.Yard.RaiseLevel:output_type -> forkyard.v1.RaiseLevelResponse
+	76,  // 237: forkyard.v1.Guest.Exec:output_type -> forkyard.v1.ExecEvent
+	76,  // 238: forkyard.v1.Guest.Attach:output_type -> forkyard.v1.ExecEvent
+	72,  // 239: forkyard.v1.Guest.Input:output_type -> forkyard.v1.GuestResponse
+	72,  // 240: forkyard.v1.Guest.Signal:output_type -> forkyard.v1.GuestResponse
+	72,  // 241: forkyard.v1.Guest.Resize:output_type -> forkyard.v1.GuestResponse
+	92,  // 242: forkyard.v1.Guest.ListCommands:output_type -> forkyard.v1.ListCommandsResponse
+	95,  // 243: forkyard.v1.Guest.ReadFile:output_type -> forkyard.v1.ReadFileResponse
+	72,  // 244: forkyard.v1.Guest.WriteFile:output_type -> forkyard.v1.GuestResponse
+	72,  // 245: forkyard.v1.Guest.WriteArchive:output_type -> forkyard.v1.GuestResponse
+	95,  // 246: forkyard.v1.Guest.ReadArchive:output_type -> forkyard.v1.ReadFileResponse
+	101, // 247: forkyard.v1.Guest.Stat:output_type -> forkyard.v1.StatResponse
+	102, // 248: forkyard.v1.Guest.ListDir:output_type -> forkyard.v1.ListDirResponse
+	72,  // 249: forkyard.v1.Guest.MakeDir:output_type -> forkyard.v1.GuestResponse
+	72,  // 250: forkyard.v1.Guest.Remove:output_type -> forkyard.v1.GuestResponse
+	72,  // 251: forkyard.v1.Guest.Move:output_type -> forkyard.v1.GuestResponse
+	104, // 252: forkyard.v1.Guest.Dial:output_type -> forkyard.v1.DialResponse
+	199, // [199:253] is the sub-list for method output_type
+	145, // [145:199] is the sub-list for method input_type
+	145, // [145:145] is the sub-list for extension type_name
+	145, // [145:145] is the sub-list for extension extendee
+	0,   // [0:145] is the sub-list for field type_name
 }
 
 func init() { file_api_yard_proto_init() }
@@ -10714,33 +10822,33 @@ func file_api_yard_proto_init() {
 		return
 	}
 	file_api_yard_proto_msgTypes[7].OneofWrappers = []any{}
-	file_api_yard_proto_msgTypes[24].OneofWrappers = []any{
+	file_api_yard_proto_msgTypes[25].OneofWrappers = []any{
 		(*ForkRequest_Snapshot)(nil),
 		(*ForkRequest_Image)(nil),
 		(*ForkRequest_Replaces)(nil),
 	}
-	file_api_yard_proto_msgTypes[27].OneofWrappers = []any{
+	file_api_yard_proto_msgTypes[28].OneofWrappers = []any{
 		(*Graft_Snapshot)(nil),
 		(*Graft_Image)(nil),
 	}
-	file_api_yard_proto_msgTypes[65].OneofWrappers = []any{}
 	file_api_yard_proto_msgTypes[66].OneofWrappers = []any{}
-	file_api_yard_proto_msgTypes[69].OneofWrappers = []any{
+	file_api_yard_proto_msgTypes[67].OneofWrappers = []any{}
+	file_api_yard_proto_msgTypes[70].OneofWrappers = []any{
 		(*ExecEvent_Started)(nil),
 		(*ExecEvent_Stdout)(nil),
 		(*ExecEvent_Stderr)(nil),
 		(*ExecEvent_Exit)(nil),
 	}
-	file_api_yard_proto_msgTypes[71].OneofWrappers = []any{}
-	file_api_yard_proto_msgTypes[79].OneofWrappers = []any{}
-	file_api_yard_proto_msgTypes[81].OneofWrappers = []any{}
+	file_api_yard_proto_msgTypes[72].OneofWrappers = []any{}
+	file_api_yard_proto_msgTypes[80].OneofWrappers = []any{}
+	file_api_yard_proto_msgTypes[82].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_yard_proto_rawDesc), len(file_api_yard_proto_rawDesc)),
 			NumEnums:      6,
-			NumMessages:   127,
+			NumMessages:   128,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

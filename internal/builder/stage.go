@@ -10,7 +10,6 @@ import (
 	"strconv"
 	"strings"
 
-	v1 "github.com/google/go-containerregistry/pkg/v1"
 	"github.com/moby/buildkit/frontend/dockerfile/instructions"
 	"github.com/moby/buildkit/frontend/dockerfile/parser"
 
@@ -93,7 +92,8 @@ func (s *stage) apply(ctx context.Context, command instructions.Command) error {
 		}
 	case *instructions.HealthCheckCommand:
 		h := c.Health
-		image.SetHealthCheck(s.startup, v1.HealthConfig{Test: h.Test, Interval: h.Interval, Timeout: h.Timeout, StartPeriod: h.StartPeriod, Retries: h.Retries})
+		image.SetHealthCheck(s.startup, h.Test)
+		s.startup.SetHealthTimes(api.NewHealthTimes(h.Interval, h.Timeout, h.StartPeriod, h.StartInterval, int64(h.Retries)))
 	case *instructions.StopSignalCommand:
 		s.startup.StopSignal = c.Signal
 	case *instructions.LabelCommand, *instructions.MaintainerCommand, *instructions.ExposeCommand:

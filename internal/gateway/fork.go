@@ -69,6 +69,9 @@ func (g *Gateway) Fork(ctx context.Context, req *api.ForkRequest) (*api.ForkResp
 	if err := cmp.Or(checkForkOfContainers(req, g.ledger.Level()), checkRunOptions(req, g.ledger.Level())); err != nil {
 		return nil, err
 	}
+	if g.ledger.Level() < level.Five {
+		req.Spec.ForgetHealthTimes()
+	}
 	if req.GetReplaces() != nil {
 		if err := (replacement{g, req}).check(); err != nil {
 			return nil, err

@@ -11,6 +11,7 @@ import (
 
 	"github.com/forkyard/forkyard/api"
 	"github.com/forkyard/forkyard/internal/ledger"
+	"github.com/forkyard/forkyard/internal/level"
 )
 
 // DeleteImage implements Yard.
@@ -123,6 +124,9 @@ func (g *Gateway) ImportImage(ctx context.Context, in *connect.ClientStream[api.
 	}
 	if err := cmp.Or(checkSpec(in.Msg().Spec), checkManifest(in.Msg().Manifest)); err != nil {
 		return nil, err
+	}
+	if g.ledger.Level() < level.Five {
+		in.Msg().Spec.ForgetHealthTimes()
 	}
 	return g.putImage(ctx, in.Msg().Name, in.Msg().Key, in.Msg().Repeat, func(once string) (*api.Image, error) {
 		ctx, cancel := untilSpent(ctx, g.ledger, once, ticketLife)

@@ -93,7 +93,7 @@ func (e *Export) Write(w io.Writer, spec *api.Spec) error {
 	return tarball.Write(e.tag, img, w)
 }
 
-// configOf is the reverse of specOf, but for the health check, whose interval a spec does not keep.
+// configOf is the reverse of specOf, but for the health check.
 func configOf(spec *api.Spec) v1.Config {
 	startup := spec.GetStartup()
 	config := v1.Config{

@@ -6,6 +6,7 @@ import (
 	"crypto/sha256"
 	"crypto/sha512"
 	"encoding/hex"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
@@ -305,7 +306,8 @@ func specOf(img v1.Image) (*api.Spec, error) {
 	spec.Startup = &api.Startup{Entrypoint: file.Config.Entrypoint, Cmd: file.Config.Cmd, Shell: file.Config.Shell, HasOnBuild: len(file.Config.OnBuild) > 0}
 	spec.Startup.StopSignal = file.Config.StopSignal
 	if check := file.Config.Healthcheck; check != nil {
-		SetHealthCheck(spec.Startup, *check)
+		SetHealthCheck(spec.Startup, check.Test)
+		spec.Startup.SetHealthTimes(api.NewHealthTimes(check.Interval, check.Timeout, check.StartPeriod, startInterval(img), int64(check.Retries)))
 	}
 	for _, pair := range file.Config.Env {
 		if key, value, ok := strings.Cut(pair, "="); ok {
@@ -330,20 +332,25 @@ func Env(base *api.Spec) map[string]string {
 	return env
 }
 
-// UsualHealthTime is Docker's default for a health check's interval, and for its timeout.
-const UsualHealthTime = 30 * time.Second
+// startInterval returns the setting of an image's health check that v1.HealthConfig lacks, or zero.
+func startInterval(img v1.Image) time.Duration {
+	var file struct {
+		Config struct {
+			Healthcheck struct{ StartInterval time.Duration }
+		}
+	}
+	raw, _ := img.RawConfigFile() // the caller has parsed it
+	_ = json.Unmarshal(raw, &file)
+	return file.Config.Healthcheck.StartInterval
+}
 
-// SetHealthCheck records a HEALTHCHECK, with Docker's defaults. HEALTHCHECK NONE removes one.
-func SetHealthCheck(startup *api.Startup, check v1.HealthConfig) {
+// SetHealthCheck records a HEALTHCHECK's test. HEALTHCHECK NONE removes one.
+func SetHealthCheck(startup *api.Startup, test []string) {
 	startup.HealthCheck = nil
 	switch {
-	case len(check.Test) > 1 && check.Test[0] == "CMD":
-		startup.HealthCheck = check.Test[1:]
-	case len(check.Test) > 1 && check.Test[0] == "CMD-SHELL":
-		startup.HealthCheck = InShell(startup, check.Test[1])
+	case len(test) > 1 && test[0] == "CMD":
+		startup.HealthCheck = test[1:]
+	case len(test) > 1 && test[0] == "CMD-SHELL":
+		startup.HealthCheck = InShell(startup, test[1])
 	}
-	timeout := cmp.Or(check.Timeout, UsualHealthTime)
-	patience := check.StartPeriod + time.Duration(cmp.Or(check.Retries, 3))*cmp.Or(check.Interval, UsualHealthTime)
-	startup.HealthTimeoutMs = uint32(timeout.Milliseconds())
-	startup.HealthPatienceMs = uint32(patience.Milliseconds())
 }

@@ -55,7 +55,7 @@ until [ $(ls / | grep -c ^filled) = 2 ]; do sleep 0.01; done`)
 // useContainers leaves a paused sandbox in which a container has ended, if the cluster's level allows that.
 func useContainers(t *testing.T, c *clustertest.Cluster) {
 	file := filepath.Join(t.TempDir(), "compose.yaml")
-	check(t, os.WriteFile(file, []byte("services: {job: {image: base, command: 'true'}, main: {image: base, depends_on: {job: {condition: service_completed_successfully}}}}"), 0o600))
+	check(t, os.WriteFile(file, []byte("services: {job: {image: base, command: 'true'}, main: {image: base, healthcheck: {test: 'true', interval: 1s}, depends_on: {job: {condition: service_completed_successfully}}}}"), 0o600))
 	box, err := c.CreateCompose(t.Context(), []string{file}, client.Options{Queue: patience})
 	if api.KindOf(err) == api.Invalid && strings.Contains(err.Error(), "raise-level") {
 		return

@@ -15,7 +15,6 @@ import (
 	"google.golang.org/protobuf/types/known/durationpb"
 
 	"github.com/forkyard/forkyard/api"
-	"github.com/forkyard/forkyard/internal/image"
 )
 
 // convert returns the services of a project that checkSupported has passed, each after those that it depends on.
@@ -139,20 +138,10 @@ func healthCheckOf(given *types.HealthCheckConfig) *api.ComposeService_HealthChe
 	if given.Disable {
 		return &api.ComposeService_HealthCheck{Test: []string{"NONE"}}
 	}
-	const usualRetries, longest = 3, math.MaxInt64 >> 16 // 39 hours, so that no sum overflows
-	or := func(d *types.Duration, unset time.Duration) time.Duration {
-		if d == nil || *d <= 0 {
-			return unset
-		}
-		return min(time.Duration(*d), longest)
-	}
-	retries := time.Duration(usualRetries)
-	if given.Retries != nil && *given.Retries > 0 {
-		retries = time.Duration(min(*given.Retries, 10000))
-	}
-	timeout := or(given.Timeout, image.UsualHealthTime)
-	patience := or(given.StartPeriod, 0) + retries*(or(given.Interval, image.UsualHealthTime)+timeout)
-	return &api.ComposeService_HealthCheck{Test: given.Test, Timeout: durationpb.New(timeout), Patience: durationpb.New(min(patience, longest))}
+	of := func(d *types.Duration) time.Duration { return time.Duration(*cmp.Or(d, new(types.Duration))) }
+	retries := min(*cmp.Or(given.Retries, new(uint64)), math.MaxInt64)
+	times := api.NewHealthTimes(of(given.Interval), of(given.Timeout), of(given.StartPeriod), of(given.StartInterval), int64(retries))
+	return &api.ComposeService_HealthCheck{Test: given.Test, Timeout: durationpb.New(times.Timeout()), Patience: durationpb.New(times.Patience()), Times: times}
 }
 
 // connect says how each container is on the sandbox's one network. That stands for any number on which all services reach each other.

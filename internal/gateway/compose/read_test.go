@@ -43,7 +43,7 @@ func TestFilesAreReadAsComposeReadsThem(t *testing.T) {
 		"only true and false are booleans": {
 			text: `services: {a: {image: i, privileged: no, environment: {A: no, B: on, C: 12:30, D: True, E: 7, F: "2001-01-01"}, healthcheck: {disable: off, test: check}}}`,
 			want: `services{container{name:"a" image:"i" env{key:"A" value:"no"} env{key:"B" value:"on"} env{key:"C" value:"12:30"} env{key:"D" value:"true"}
-				env{key:"E" value:"7"} env{key:"F" value:"2001-01-01"}} health_check{test:["CMD-SHELL","check"] timeout{seconds:30} patience{seconds:180}}}`,
+				env{key:"E" value:"7"} env{key:"F" value:"2001-01-01"}} health_check{test:["CMD-SHELL","check"] timeout{seconds:30} patience{seconds:180} times{}}}`,
 		},
 		"variables, as people save them": {
 			text: "\ufeffversion: '3'\r\nservices: {a: {image: i, env_file: [vars], environment: [OWN, UNSET, 'V=${V:-default}', 'D=$$x${UNSET:-y}']}}\r\n",

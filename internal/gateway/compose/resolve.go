@@ -9,7 +9,6 @@ import (
 	"strings"
 	"sync"
 
-	v1 "github.com/google/go-containerregistry/pkg/v1"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/forkyard/forkyard/api"
@@ -95,9 +94,15 @@ func layOver(service *api.ComposeService, from *api.Image) {
 	}
 	if check := service.HealthCheck; check != nil {
 		if len(check.Test) > 0 {
-			image.SetHealthCheck(startup, v1.HealthConfig{Test: check.Test})
+			image.SetHealthCheck(startup, check.Test)
 		}
-		startup.HealthTimeoutMs, startup.HealthPatienceMs = uint32(check.Timeout.AsDuration().Milliseconds()), uint32(check.Patience.AsDuration().Milliseconds())
+		times := cmp.Or(startup.HealthTimes, &api.HealthTimes{TimeoutMs: startup.HealthTimeoutMs})
+		patience := startup.HealthPatienceMs
+		isWhole := startup.HealthTimes != nil
+		proto.Merge(times, cmp.Or(check.Times, &api.HealthTimes{}))
+		if startup.SetHealthTimes(times); !isWhole { // of the image's other times, only their sum was stored
+			startup.HealthPatienceMs = max(startup.HealthPatienceMs, patience)
+		}
 	}
 	if idling.MatchString(strings.Join(c.Main(), " ")) {
 		startup.Entrypoint, startup.Cmd = nil, nil

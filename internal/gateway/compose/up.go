@@ -154,22 +154,19 @@ func showing(what, output string) string {
 	return ". " + what + ":\n" + output + "\n"
 }
 
-// awaitHealth counts the time that the container has had, and not that of a clock which runs through faults and pauses.
+// awaitHealth makes a check when Docker would. An earlier or further one could pass on a server that an entrypoint runs only to prepare its data.
+// It counts the time that the container has had, and not that of a clock which runs through faults and pauses.
 func (u *starting) awaitHealth(ctx context.Context, c *api.Container, mayComplete bool) error {
 	timeout := time.Duration(c.Startup.HealthTimeoutMs) * time.Millisecond
 	patience := time.Duration(c.Startup.HealthPatienceMs) * time.Millisecond
 	check := &api.ExecRequest{Argv: c.Startup.HealthCheck, Timeout: durationpb.New(timeout), Unlogged: true, Keep: &api.Keep{Head: keptOutput}}
-	for given := time.Duration(0); ; {
-		result, failure := u.box.In(c.Name).Exec(ctx, check, client.Output{})
-		said := string(result.Stdout) + string(result.Stderr)
-		switch kind := api.KindOf(failure); {
-		case failure == nil && result.Exit.Code == 0:
-			return nil
-		case kind == api.Invalid || kind == api.CommandTimeout: // its program may not be there yet
-			said += api.FailureOf(failure).Message
-		case failure != nil:
-			return failure
-		}
+	first := c.Startup.HealthInterval(0)
+	age, err := u.age(ctx, c, first)
+	if err != nil {
+		return err
+	}
+	var said string
+	for given, due, failed := time.Duration(0), first-age, false; ; {
 		status, err := u.status(ctx, c)
 		switch {
 		case err != nil:
@@ -178,16 +175,41 @@ func (u *starting) awaitHealth(ctx context.Context, c *api.Container, mayComplet
 			return nil
 		case status.State == api.ContainerStatus_EXITED:
 			return exited(status)
-		case given >= patience:
+		case failed && given >= patience:
 			return invalid("its health check has not passed in %v%s%s", patience, showing("The check says", said), showing("Its output ends with", status.Output))
+		case given < due:
+			pause := min(pauseAfter(given), due-given)
+			if err := sleep(ctx, pause); err != nil {
+				return err
+			}
+			given, failed = given+pause, false
+			continue
 		}
-		pause := pauseAfter(given)
-		if err := sleep(ctx, pause); err != nil {
-			return err
+		result, failure := u.box.In(c.Name).Exec(ctx, check, client.Output{})
+		said, failed = string(result.Stdout)+string(result.Stderr), true
+		switch kind := api.KindOf(failure); {
+		case failure == nil && result.Exit.Code == 0:
+			return nil
+		case kind == api.Invalid || kind == api.CommandTimeout: // its program may not be there yet
+			said += api.FailureOf(failure).Message
+		case failure != nil:
+			return failure
 		}
-		took := time.Duration(result.Exit.GetTiming().GetRunUs())*time.Microsecond - result.Exit.GetStalled().Excused()
-		given += pause + max(took, 0)
+		given += max(time.Duration(result.Exit.GetTiming().GetRunUs())*time.Microsecond-result.Exit.GetStalled().Excused(), 0)
+		due = given + max(c.Startup.HealthInterval(age+given), pauseAfter(0))
 	}
+}
+
+// age says how long a container's command has run, up to most, as an earlier call may have started it.
+// The check of a container that only idles can be about any other, so there it is the youngest command that counts.
+func (u *starting) age(ctx context.Context, c *api.Container, most time.Duration) (time.Duration, error) {
+	all, err := u.box.Containers(ctx)
+	for _, status := range all {
+		if status.Name == c.Name && len(c.Main()) > 0 || len(c.Main()) == 0 && status.State != api.ContainerStatus_EXITED && status.Command != "" {
+			most = min(most, time.Duration(status.RunningMs)*time.Millisecond)
+		}
+	}
+	return most, err
 }
 
 // awaitCompletion has no limit, as Docker has none.
@@ -214,7 +236,7 @@ func (u *starting) awaitCompletion(ctx context.Context, c *api.Container) error 
 	}
 }
 
-// pauseAfter has a check tried far more often than its file says, so that nobody waits much longer than the service takes.
+// pauseAfter is the time between two looks at a container.
 func pauseAfter(waited time.Duration) time.Duration {
 	return min(20*time.Millisecond+waited/20, time.Second)
 }

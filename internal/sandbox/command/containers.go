@@ -112,6 +112,7 @@ func (cs *Containers) Statuses() (all []*api.ContainerStatus) {
 			status = proto.CloneOf(ended.Status)
 		case main >= 0:
 			status.Command, status.Output = t.list[main].Info.Command, t.list[main].lastOutput()
+			status.RunningMs = uint64(max(time.Duration(t.now()-t.list[main].StartedNs).Milliseconds(), 0))
 		case ended != nil && cs.restarting == container.Name:
 			status.State = api.ContainerStatus_RESTARTING
 		case len(container.Main()) > 0:

@@ -10,11 +10,13 @@ from dataclasses import replace
 from pathlib import Path
 
 from . import _compose
-from ._container import LIFE, QUEUE, Container, Healthcheck, NotReady, Trial, Unsupported, build_image
-from ._wire import Message, present
+from ._container import LIFE, QUEUE, Container, NotReady, Trial, Unsupported, build_image
+from ._health import Healthcheck
+from ._wire import Message, decode, present
 from .client import AsyncClient
 from .errors import Invalid
 from .sandbox import egress, limits
+from .types import HealthTimes
 
 _UNSUPPORTED = str(Unsupported(""))
 #: A service without these is an ordinary sandbox, if it is the only one.
@@ -92,7 +94,8 @@ def _with_source(service: Message, base: Container) -> Container:
 def _healthcheck(check: Message) -> Healthcheck:
     kind, *words = check["test"]
     timeout, patience = (float(check.get(name, "0s").removesuffix("s")) for name in ("timeout", "patience"))
-    return Healthcheck(words[0] if kind == "CMD-SHELL" and words else shlex.join(words), timeout, patience)
+    script = words[0] if kind == "CMD-SHELL" and words else shlex.join(words)
+    return Healthcheck(script, timeout, patience, times=decode(HealthTimes, check.get("times", {})))
 
 
 class ComposeTrial(Trial):

@@ -19,7 +19,6 @@ import contextlib
 import functools
 import hashlib
 import re
-import shlex
 import time
 import weakref
 from collections.abc import AsyncIterator, Awaitable, Callable, Mapping, Sequence
@@ -29,6 +28,7 @@ from pathlib import Path
 
 from . import _wire, types
 from ._grading import clean_up, whole
+from ._health import Healthcheck, laid_over
 from ._retries import Call, GraderRetries
 from ._transport import Delays
 from ._trial_recovery import TrialRecovery
@@ -83,15 +83,6 @@ class Unsupported(ValueError):
 
 class NotReady(RuntimeError):
     """The task's own preparation has failed."""
-
-
-@dataclass(frozen=True)
-class Healthcheck:
-    script: str
-    timeout: float
-    #: Seconds until it must have passed.
-    patience: float
-    cwd: str | None = None
 
 
 @dataclass(frozen=True)
@@ -291,10 +282,9 @@ class Trial:
             argv = [*image.entrypoint, *(image.cmd if c.command is None else c.command)]
         else:
             argv = [*c.entrypoint, *(c.command or ())]
-        own = Healthcheck(shlex.join(image.health_check), image.health_timeout_ms / 1e3, image.health_patience_ms / 1e3)
-        checks = [check for check in (c.healthcheck or own, c.task_healthcheck) if check and check.script]
+        checks = [check for check in (laid_over(c.healthcheck, image), c.task_healthcheck) if check and check.script]
         if not argv or _IDLING.fullmatch(" ".join(argv)):
-            return [], checks
+            return [], [replace(check, waits=False) for check in checks]  # nothing is starting
         return argv, checks
 
     async def _run_entrypoint(self, argv: list[str]) -> AsyncCommand:
@@ -319,8 +309,13 @@ class Trial:
         return False
 
     async def _await_health(self, check: Healthcheck) -> None:
-        given, delay = 0.0, 0.05
+        """An earlier or further check could pass on a server that an entrypoint runs only to prepare its data."""
+        given, due = 0.0, check.interval_at(0) if check.waits else 0
         while True:
+            while given < due:  # not by our clock, which runs through a pause
+                await asyncio.sleep(step := min(due - given, 0.5))
+                await self.box.commands()
+                given += step
             took = check.timeout
             with contextlib.suppress(CommandTimeout):
                 result = await self.box.exec(
@@ -336,8 +331,8 @@ class Trial:
                 took = _time_had(result)
             if given >= check.patience:
                 raise NotReady(f"the health check {check.script!r} did not pass. So far:\n{await self.box.log()}")
-            await asyncio.sleep(delay)
-            given, delay = given + took + delay, min(2 * delay, 1)
+            given += took
+            due = given + check.interval_at(given)
 
     @contextlib.asynccontextmanager
     async def guarded(self, max_output: int | None = None) -> AsyncIterator[AsyncSandbox]:

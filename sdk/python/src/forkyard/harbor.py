@@ -22,7 +22,8 @@ from pydantic import Field
 
 from . import _copy
 from ._compose_trial import ComposeTrial, read_services, trial_of
-from ._container import IDLE, Container, Healthcheck, NotReady, Trial, Unsupported, is_fault
+from ._container import IDLE, Container, NotReady, Trial, Unsupported, is_fault
+from ._health import Healthcheck
 from .errors import CommandTimeout, ForkyardError, Invalid, NotFound
 from .sandbox import AsyncSandbox, Egress
 
@@ -365,4 +366,5 @@ def _egress(policy: NetworkPolicy) -> Egress:
 
 def _healthcheck(config: HealthcheckConfig, cwd: str | None) -> Healthcheck:
     patience = config.start_period_sec + config.retries * config.interval_sec
-    return Healthcheck(config.command, config.timeout_sec, patience, cwd)
+    times = config.interval_sec, config.start_period_sec, config.start_interval_sec
+    return Healthcheck(config.command, config.timeout_sec, patience, cwd, *times)

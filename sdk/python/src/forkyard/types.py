@@ -41,6 +41,17 @@ class Network:
 
 
 @dataclass(frozen=True)
+class HealthTimes:
+    """The settings of a health check. Zero leaves one to Docker's default."""
+
+    interval_ms: int
+    timeout_ms: int
+    start_period_ms: int
+    start_interval_ms: int
+    retries: int
+
+
+@dataclass(frozen=True)
 class Startup:
     """An image's ENTRYPOINT, CMD and HEALTHCHECK. A sandbox does not run them unless its creator does."""
 
@@ -49,6 +60,8 @@ class Startup:
     health_check: list[str]
     health_timeout_ms: int
     health_patience_ms: int
+    #: None if it was stored below level 5.
+    health_times: HealthTimes | None = None
 
 
 @dataclass(frozen=True)

@@ -38,8 +38,9 @@ from verifiers.v1.trace import Trace
 from verifiers.v1.utils.aio import run_shielded
 from verifiers.v1.utils.loaders import load_harness
 
-from ._container import IDLE, LIFE, Container, Healthcheck, NotReady, Trial, Unsupported
+from ._container import IDLE, LIFE, Container, NotReady, Trial, Unsupported
 from ._follower import START_IS_GONE
+from ._health import Healthcheck
 from ._transport import new_key
 from .client import AsyncClient
 from .command import AsyncCommand

@@ -218,7 +218,10 @@ async def test_drawn_calls_with_holds_do_as_the_model_does(seed):
 SIDECAR = """
 services:
   main: {image: base}
-  side: {image: base, command: python3 -m http.server, healthcheck: {test: curl -s localhost:8000, retries: 100}}
+  side:
+    image: base
+    command: python3 -m http.server
+    healthcheck: {test: curl -s localhost:8000, interval: 1s, retries: 200}
 """
 
 
