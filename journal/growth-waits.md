@@ -31,5 +31,8 @@ One run of 47c61f08, on four cores of a busy machine, took 20 s and interrupted 
 
 32 cores were tried only in a simulation of the policy. That found a wrong guess: the second of patience was counted from the last start, and let one too many in just as a wave ended.
 
+## Later changes
+A pledge to double now [lapses](bugs/slow-grower-stops-siblings.md), and a family [remembers each large command](bugs/growth-is-forgotten.md) by its text.
+
 ## What is left
 On many cores, siblings that have had only small commands and then all start a large one at once are still parked halfway. Nothing has shown their growth by then.

@@ -52,6 +52,7 @@ Measured from then on, the neighbour's 0.08 s lost 0.13 to 0.75 s and passed eac
 We had assumed that the weight was enough. But a group's rollouts are graded together, all of them have the raised weight, and [admission](admission-by-cores.md) lets six compute at once on two cores.
 Waiting to start costs a bound nothing, so a bounded command now also waits until the other bounded commands leave it a core. One that may never end is counted for two minutes.
 A sandbox counts as at most all cores but one, as a single solution with several endless loops otherwise stopped all grading on its host. Two such solutions still can, until their timeouts.
+Counting graders by their present demand [failed for parallel suites](bugs/graders-interrupt-each-other.md), so each now reserves its `cpus`.
 A command does not wait for a bounded one in its own sandbox, which may be waiting for it: that had made the first time out, and be scored.
 This is how many graders passed the default bound, on the same host. Each had 0.8 s of work under `timeout 4`, and none with a bound was ever scored wrongly.
 

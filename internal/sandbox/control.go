@@ -25,6 +25,8 @@ type Resources struct {
 // Activity says what a sandbox is doing.
 type Activity struct {
 	Parked, Waking, InCall bool
+	// Blocked says that its calls wait for a capture, or for a wake while the store or the disk is slow.
+	Blocked bool
 	// LastCall is when its last call ended, and ResidentSince when it last started or woke.
 	LastCall, ResidentSince time.Time
 	Priority                jail.Priority
@@ -45,6 +47,10 @@ func (s *Sandbox) Activity() Activity {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	a := Activity{Parked: s.run == nil, Waking: s.parking.wakes > 0, InCall: s.attendedLocked(), LastCall: s.idleSince, ResidentSince: s.residentSince}
+	if a.Blocked = s.watchdog.atGate.Load() > 0; a.Waking {
+		status := s.rt.health.Status()
+		a.Blocked = isTroubled(status) || status.Disk.Slow
+	}
 	a.LastRan = s.rt.began.Add(time.Duration(s.reading.lastRan.Load()))
 	a.Hindered = time.Duration(s.reading.hindered.Load())
 	if demand := s.reading.demand.Load(); demand != nil {
@@ -99,6 +105,12 @@ func (rs *Resources) RefusedForks() (refused uint64, manyThreads bool) {
 	refused = group.RefusedForks()
 	return refused, refused > 0 && group.Threads() > group.MaxProcesses()/2
 }
+
+// Stopped reports whether Stop has left the sandbox waiting for its save. It takes no lock.
+func (rs *Resources) Stopped() bool { return rs.sandbox.is(saving, savingFiles) }
+
+// CPUs is how many cores it is owed.
+func (rs *Resources) CPUs() int { return int(rs.sandbox.limits.Cpus) }
 
 // CPUWeight is its share of a busy host. The usual one is 100.
 func (rs *Resources) CPUWeight() uint32 { return rs.sandbox.limits.CpuWeight }

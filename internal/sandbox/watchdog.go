@@ -35,6 +35,8 @@ type watchdog struct {
 	sandbox *Sandbox
 	// progress is when a capture last made any, counted from Runtime.began.
 	progress atomic.Int64
+	// atGate counts those that wait for the gate.
+	atGate atomic.Int32
 	// sink is that of the capture under way, or nil.
 	sink atomic.Pointer[pack.ScratchWriter]
 	// stuck is ended by getStuck, and then replaced when the work that was left behind ends. Sandbox.mu guards both.
@@ -218,6 +220,8 @@ func (w *watchdog) awaitGate(ctx context.Context, weight int64) error {
 	if ctx.Err() == nil && s.gate.TryAcquire(weight) {
 		return nil
 	}
+	w.atGate.Add(1)
+	defer w.atGate.Add(-1)
 	stuck := w.whenStuck()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()

@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/rand"
 	"fmt"
+	"hash/maphash"
 	"math"
 	"sync"
 	"time"
@@ -124,6 +125,8 @@ func (g *Governor) explainLocked(why policy.Reason) string {
 		return "its programs write to memory faster than it can offload that"
 	case policy.Growth:
 		return "memory is short: the commands that are running may need what is free"
+	case policy.Pausing:
+		return "the sandbox is being paused, and waits for storage to acknowledge that"
 	case policy.Replays:
 		return "other replays have their share of the host's cores"
 	case policy.CoresBusy:
@@ -155,6 +158,7 @@ func (g *Governor) WhyWaiting(s *sandbox.Sandbox) string {
 func (g *Governor) AdmitCommand(ctx context.Context, s *sandbox.Sandbox, req *api.ExecRequest) (done func(), err error) {
 	m := g.member(s)
 	request := policy.Request{Kind: policy.Command, Sandbox: m.id, Family: m.family, Bounded: req.HasBound(), Replayed: req.Replayed}
+	request.Text, request.CPUs = textOf(req), s.Resources.CPUs()
 	if m.commanded.Swap(true) {
 		request.Gap = max(time.Since(s.IdleSince()), 1)
 	} else {
@@ -173,6 +177,17 @@ func (g *Governor) AdmitCommand(ctx context.Context, s *sandbox.Sandbox, req *ap
 	return func() { g.finish(w) }, nil
 }
 
+var textSeed = maphash.MakeSeed()
+
+// textOf suits policy.Request.
+func textOf(req *api.ExecRequest) uint64 {
+	text := maphash.String(textSeed, req.Script)
+	for _, arg := range req.Argv {
+		text = maphash.Comparable(textSeed, [2]uint64{text, maphash.String(textSeed, arg)})
+	}
+	return text
+}
+
 // NoteWait lets a sandbox's commands keep the place in the queue of the fork or resume that has brought it, which had waited that long.
 func (g *Governor) NoteWait(s *sandbox.Sandbox, waited time.Duration) {
 	g.member(s).waited.Store(int64(waited))
@@ -180,8 +195,11 @@ func (g *Governor) NoteWait(s *sandbox.Sandbox, waited time.Duration) {
 
 // AdmitWake suits sandbox.Config.
 func (g *Governor) AdmitWake(ctx context.Context, s *sandbox.Sandbox) (done func(), err error) {
-	w := g.ask(policy.Request{Kind: policy.Wake, Sandbox: g.member(s).id, Bytes: s.WakeBytes()})
+	m := g.member(s)
+	w := g.ask(policy.Request{Kind: policy.Wake, Sandbox: m.id, Bytes: s.WakeBytes()})
 	if !isClosed(w.granted) {
+		m.wakesQueued.Add(1)
+		defer m.wakesQueued.Add(-1)
 		// A sandbox that is parked while busy asks to wake at once, so this covers its commands' whole wait (rule 9).
 		cause := s.Resources.CauseOf(sandbox.MemoryShortage)
 		if w.Bytes > g.limits.Memory.Ceiling/2 {

@@ -95,6 +95,8 @@ func (m *member) measureFootprint() {
 	f := m.Disks.Footprint()
 	m.footprint, m.unsaved = f, f.Used+m.OffloadedBytes()
 	m.local.Store(f.Taken + f.Owed + m.Scratch.Bytes())
+	m.taken.Store(f.Taken)
+	m.dirty.Store(f.Dirty)
 	if m.files.Swap(f.Used) != f.Used || f.Owed > 0 {
 		m.Disks.Pace()
 	}

@@ -50,6 +50,8 @@ type member struct {
 	// queued counts the calls that wait to begin. commanded says that it has had a command.
 	queued    atomic.Int32
 	commanded atomic.Bool
+	// wakesQueued counts its wakes that wait for memory.
+	wakesQueued atomic.Int32
 	// acting is its slow action, as a policy.Verb. changed says that one has ended since it was measured.
 	acting  atomic.Int32
 	changed atomic.Bool
@@ -57,8 +59,8 @@ type member struct {
 	uncapturable, blamed atomic.Bool
 	// kept is the written memory that its last offload left.
 	kept atomic.Uint64
-	// files and local are as policy.Sandbox has them, as of the last measurement of the disk.
-	files, local atomic.Uint64
+	// These are as policy.Sandbox has them, as of the last measurement of the disk.
+	files, local, taken, dirty atomic.Uint64
 
 	// wantsHold is the hold that the policy has asked for, and held the one in force. Either may be nil.
 	wantsHold, held atomic.Pointer[hold]
@@ -72,6 +74,8 @@ type member struct {
 	// The others belong to the loop.
 	sampled    policy.Sandbox
 	measuredAt time.Time
+	// measuredInCall says that its memory may have been a command's.
+	measuredInCall bool
 	// sampledIn is when its activity was last sampled, and measuredIn its memory.
 	sampledIn, measuredIn sandbox.Rest
 	// lastRan is as its Activity has it, and cpuRan what that was when its CPU time was last read.
@@ -133,8 +137,11 @@ func (l *loop) sample() (policy.Sample, []*member) {
 	l.current, l.spare = sample.Sandboxes, l.current
 	cpuIsDue := l.cpuIsDue()
 	for i, m := range members {
+		hadCommand := m.sampled.Commands > 0
 		l.sampleActivity(m)
-		measure := diskIsDue && watchGrowth || l.watch.Memory && l.mayHaveChanged(m)
+		// Its siblings' commands queue for what a command has needed, even if that was on a calm host.
+		follow := hadCommand && m.sampled.Commands > 0 && m.lastRan.After(m.measuredAt) || m.measuredInCall && !m.sampled.InCall
+		measure := diskIsDue && watchGrowth || (l.watch.Memory || follow) && l.mayHaveChanged(m)
 		if measure {
 			m.measureMemory()
 		}
@@ -220,12 +227,14 @@ func (l *loop) sampleActivity(m *member) {
 	s.ID = m.id
 	s.Queued = m.queued.Load() > 0
 	s.Files = m.files.Load()
-	s.Local = m.local.Load()
+	s.Local, s.Taken, s.Dirty = m.local.Load(), m.taken.Load(), m.dirty.Load()
+	wasStopped := s.Stopped
+	s.Stopped = m.Resources.Stopped()
 	s.Held = policy.NoReason
 	if h := m.wantsHold.Load(); h != nil {
 		s.Held = h.why
 	}
-	if !m.sampledIn.Renew(m.Sandbox) && !acted {
+	if !m.sampledIn.Renew(m.Sandbox) && !acted && s.Stopped == wasStopped {
 		return
 	}
 	activity := m.Activity()
@@ -239,6 +248,7 @@ func (l *loop) sampleActivity(m *member) {
 	s.Parked = activity.Parked
 	s.ResidentSince = since
 	s.Waking = activity.Waking
+	s.Blocked = activity.Blocked || s.Stopped || m.wakesQueued.Load() > 0
 	s.InCall = activity.InCall
 	s.Hindered = activity.Hindered
 	s.Commands = m.Stalls().Commands()
@@ -256,7 +266,7 @@ var priorities = [...]jail.Priority{policy.Normal: jail.Normal, policy.Lowered: 
 
 func (m *member) measureMemory() {
 	m.changed.Store(false)
-	m.measuredAt, m.measuredIn = time.Now(), m.Rest()
+	m.measuredAt, m.measuredIn, m.measuredInCall = time.Now(), m.Rest(), m.sampled.InCall
 	memory := m.Resources.Memory()
 	m.sampled.Private = memory.Private
 	m.sampled.Cached = memory.Total - memory.Private

@@ -106,6 +106,7 @@ const (
 	StartsBusy       Reason = "starts"
 	Replays          Reason = "replays"
 	Backlog          Reason = "backlog"
+	Pausing          Reason = "pausing"
 
 	LongJob  Reason = "long_job"
 	ForkBomb Reason = "fork_bomb"

@@ -39,8 +39,11 @@ type Request struct {
 	Gap time.Duration
 	// Spent, for a sandbox's first Command on this host, is how long its rollout's commands had taken before.
 	Spent time.Duration
-	// Bounded says that a Command has a bound on the time that it may lose.
+	// Text is a hash of a Command's script or arguments, or zero.
+	Text uint64
+	// Bounded says that a Command has a bound on the time that it may lose. CPUs is how many cores its sandbox is owed.
 	Bounded bool
+	CPUs    int
 	// Replayed says that a Command repeats one that was lost.
 	Replayed bool
 	// Bytes is the private memory that a Wake's sandbox had when it was parked.
@@ -69,15 +72,20 @@ type request struct {
 	// since orders the queue.
 	since                          time.Duration
 	askedAt, grantedAt, finishedAt time.Duration
-	finished                       bool
-	why                            Reason
-	pledge                         pledge
+	// movedAt is when a sibling last went ahead that had waited for longer, and for the same reason.
+	movedAt     time.Duration
+	finished    bool
+	why         Reason
+	pledge      pledge
+	reservation reservation
 	// A Command counts as using a core until its sandbox has been measured, or at most until unmeasuredUntil, which is then zero.
 	unmeasuredUntil time.Duration
 	// long says that a Command has run for long enough to be no longer recent.
 	long bool
 	// express says that a Command has one of the slots that are kept for quick ones.
 	express bool
+	// cameWithLongOne says that a Command which asked at about the same time has proved to be long.
+	cameWithLongOne bool
 }
 
 // A pledge is room that has been granted and does not show in samples yet.
@@ -103,6 +111,12 @@ type queue struct {
 	// slots is what commands have of those, and starting counts the sandboxes that have been granted and do not run yet.
 	slots    slotUse
 	starting int
+	// These have the families and the texts of the long commands that compute.
+	slowFamilies map[string]bool
+	slowTexts    map[uint64]bool
+	// sleepers are the bounded commands that have computed after a sleep.
+	sleepers byText[bool]
+	wayOut   wayOut
 	// protected is the memory of the sandboxes whose turn it is, as they are expected to hold it.
 	protected uint64
 	// lastTurn is when a turn was last given.
@@ -124,7 +138,7 @@ type queue struct {
 func (p *Policy) Ask(now time.Duration, asked Request) (ticket Ticket, granted []Ticket) {
 	q := &p.queue
 	q.lastTicket++
-	r := &request{Request: asked, ticket: q.lastTicket, askedAt: now, since: now - asked.Waited}
+	r := &request{Request: asked, ticket: q.lastTicket, askedAt: now, movedAt: now, since: now - asked.Waited}
 	switch r.Kind {
 	case Command:
 		h := p.historyOf(r.Sandbox)
@@ -156,6 +170,7 @@ func (p *Policy) Finish(now time.Duration, ticket Ticket) (granted []Ticket) {
 		p.endGrowth(now, h)
 		p.endReplay(r)
 		p.freeSlot(now, r)
+		q.wayOut.leave(r)
 		delete(q.granted, ticket)
 	case !r.finished:
 		q.starting -= r.Count
@@ -195,7 +210,7 @@ func (p *Policy) noteGap(gap time.Duration) {
 }
 
 // settle lets lapse the pledges that a new sample shows, and counts turns and slots afresh.
-func (p *Policy) settle() {
+func (p *Policy) settle(elapsed time.Duration) {
 	q, now := &p.queue, p.sample.Now
 	q.pledged = pledge{}
 	for ticket, r := range q.granted {
@@ -213,7 +228,7 @@ func (p *Policy) settle() {
 	}
 	p.settleGrowth()
 	p.settleTurns()
-	p.settleSlots()
+	p.settleSlots(elapsed)
 }
 
 // grant lets waiting requests go ahead, in order. Nobody passes one that waits for something that both need.
@@ -229,18 +244,16 @@ func (p *Policy) grant(now time.Duration) (granted []Ticket) {
 	if p.isTooLong(now) {
 		q.behindUntil = now + p.settings.Window
 	}
+	var admitted []*request
+	overdue, reserving := p.overdue(now), false
 	q.waiting = slices.DeleteFunc(q.waiting, func(r *request) bool {
 		var why Reason
 		r.express = false
+		if r.Kind == Command {
+			why = p.judgeCommand(now, r, r == overdue, &reserving)
+		}
 		switch {
-		case r.Kind == Command && !p.slotIsFree(r) && !p.expressIsFree(now, r):
-			why = CoresBusy
-		case r.Kind == Command && p.waitsForOffloads(now, r):
-			why = OffloadsBehind
-		case r.Kind == Command && p.waitsForReplays(now, r):
-			why = Replays
-		case r.Kind == Command && p.waitsForGrowth(now, r):
-			why = Growth
+		case why != NoReason:
 		case r.Kind == Command || r.Kind == Wake:
 			why = p.judgeTurn(now, r, turns)
 			turns = cmp.Or(turns, why)
@@ -265,10 +278,35 @@ func (p *Policy) grant(now time.Duration) (granted []Ticket) {
 			return false
 		}
 		p.admit(now, r)
-		granted = append(granted, r.ticket)
+		admitted = append(admitted, r)
 		return true
 	})
+	for _, r := range admitted {
+		p.noteProgress(r, overdue)
+		granted = append(granted, r.ticket)
+	}
 	return granted
+}
+
+// judgeCommand judges by everything but turns. reserving says whether an earlier command waits to reserve cores.
+func (p *Policy) judgeCommand(now time.Duration, r *request, overdue bool, reserving *bool) Reason {
+	switch {
+	case p.historyOf(r.Sandbox).stopped: // if the pause failed, all such commands would begin at once
+		return Pausing
+	case overdue:
+	case p.waitsForReservation(r, *reserving):
+		*reserving = true
+		return CoresBusy
+	case !p.slotIsFree(r) && !p.expressIsFree(now, r):
+		return CoresBusy
+	case p.waitsForOffloads(now, r):
+		return OffloadsBehind
+	case p.waitsForReplays(now, r):
+		return Replays
+	case p.waitsForGrowth(now, r):
+		return Growth
+	}
+	return NoReason
 }
 
 func (p *Policy) admit(now time.Duration, r *request) {
@@ -280,7 +318,7 @@ func (p *Policy) admit(now time.Duration, r *request) {
 			q.served++
 		}
 		p.historyOf(r.Sandbox).commands++
-		p.beginGrowth(now, p.historyOf(r.Sandbox))
+		p.beginGrowth(now, r)
 		p.beginReplay(now, r)
 	}
 	if r.Kind == Command || r.Kind == Wake {

@@ -19,11 +19,12 @@ type diskState struct {
 }
 
 // size is how much a sandbox counts against each kind of room.
-type size struct{ store, disk uint64 }
+// A sandbox that overwrites a clone, or blocks that it has only allocated, takes the disk without growing. That shows in taken.
+type size struct{ store, disk, taken uint64 }
 
 // Memory takes the disk only in a pause, a few sandboxes at a time, so some of it is covered by the margin.
 func (p *Policy) sizeOf(s *Sandbox) size {
-	return size{store: s.Files + s.Private, disk: s.Files + less(s.Private, p.settings.DiskMargin)}
+	return size{store: s.Files + s.Private, disk: s.Files + less(s.Private, p.settings.DiskMargin), taken: s.Taken + s.Dirty}
 }
 
 // roomIsShort is true before room is spent, so that growers are known as soon as it is.
@@ -94,10 +95,10 @@ func (st *step) holdGrowers() {
 			continue
 		}
 		smallest := *cmp.Or(h.smallest, &now)
-		h.smallest = &size{store: min(now.store, smallest.store), disk: min(now.disk, smallest.disk)}
+		h.smallest = &size{store: min(now.store, smallest.store), disk: min(now.disk, smallest.disk), taken: smallest.taken}
 		switch {
 		case s.Held != NoReason:
-		case diskSpent && now.disk > smallest.disk+st.settings.MinGrowth:
+		case diskSpent && (now.disk > smallest.disk+st.settings.MinGrowth || s.Taken > smallest.taken+st.settings.MinGrowth):
 			st.hold(s, DiskShort, now.disk, max(total.disk, st.sample.DiskUsed))
 		case storeSpent && now.store > smallest.store+st.settings.MinGrowth:
 			st.hold(s, StorageShort, now.store, max(total.store, st.sample.StoreUsed))

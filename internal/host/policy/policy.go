@@ -24,6 +24,7 @@
 //   - A sandbox has at most one slow action under way, and what that will free is not asked for a second time.
 //   - Requests for memory are granted in order: those of sandboxes that exist first, then branches, then new groups, and
 //     within each of the three by arrival. Only a resume, which takes little, may pass a sandbox that waits for a turn.
+//   - A command that cannot begin holds no slot, and the oldest waiting command goes ahead in the end (way_out.go).
 //   - No sandbox keeps its memory for more than a turn while others wait, if it can be parked or moved to storage.
 //     If none can, commands still go on, one at a time.
 //   - A sandbox is ended only if it cannot be captured, and the host has been frozen for Settings.EndAfter.
@@ -66,8 +67,9 @@ type history struct {
 	turn                  turn
 	// leaving is its part of memoryState.leaving.
 	leaving uint64
-	// hindered is as last sampled.
+	// hindered and stopped are as last sampled.
 	hindered time.Duration
+	stopped  bool
 	// commands counts those that are under way.
 	commands int
 	// spent is how long its commands have taken in all, with their waits and that for its start.
@@ -93,7 +95,10 @@ func New(settings Settings) *Policy {
 		settings: settings,
 		history:  map[ID]*history{},
 		growth:   growthState{families: map[string]*family{}},
-		queue:    queue{granted: map[Ticket]*request{}, longIdle: settings.FirstLongIdle},
+		queue: queue{
+			granted: map[Ticket]*request{}, slowFamilies: map[string]bool{}, slowTexts: map[uint64]bool{}, sleepers: byText[bool]{},
+			longIdle: settings.FirstLongIdle,
+		},
 	}
 }
 
@@ -124,7 +129,7 @@ type Plan struct {
 
 // Watch names what is too costly to measure all the time.
 type Watch struct {
-	// Memory is each sandbox's memory.
+	// Memory is each sandbox's memory. That of one whose command has run for a while is always measured.
 	Memory bool
 	// Closely is the host at every tick, and also the memory of sandboxes that have not run.
 	Closely bool
@@ -146,7 +151,7 @@ func (p *Policy) Step(sample Sample) Plan {
 	previous := p.sample
 	p.sample = sample
 	p.remember()
-	p.settle()
+	p.settle(sample.Now - previous.Now)
 	p.readMemory(previous)
 	p.allowCommands()
 
@@ -176,7 +181,6 @@ func (p *Policy) Step(sample Sample) Plan {
 		Growth:       p.roomIsShort(),
 		ActiveWithin: p.activeWithin(),
 	}
-	p.growth.watched = step.plan.Watch.Memory
 	return step.plan
 }
 
@@ -185,7 +189,7 @@ func (p *Policy) remember() {
 	for i := range p.sample.Sandboxes {
 		s := &p.sample.Sandboxes[i]
 		h := p.historyOf(s.ID)
-		h.seen = p.sample.Now
+		h.seen, h.stopped = p.sample.Now, s.Stopped
 		if h.run.since != s.ResidentSince {
 			h.run = runHistory{since: s.ResidentSince}
 		}

@@ -69,6 +69,8 @@ type Sandbox struct {
 	ResidentSince time.Duration
 	// Waking says that a wake is waiting or under way.
 	Waking bool
+	// Blocked says that its calls wait for a capture or for the store, and so use no core. Stopped says that they wait for a pause to be saved.
+	Blocked, Stopped bool
 	// InCall says that a call is under way, and Queued that one waits to begin. LastCall is when the last one ended.
 	InCall, Queued bool
 	LastCall       time.Duration
@@ -82,6 +84,8 @@ type Sandbox struct {
 	Cached uint64
 	// Files is the size of the files that it has written. Local is all that it takes of the host's disk.
 	Files, Local uint64
+	// Taken is the part of Local that its files have on the host's disk already, and Dirty what they will add once they are written back.
+	Taken, Dirty uint64
 	// WantsCompaction says that most of its scratch is dead, and that parking would free that.
 	WantsCompaction bool
 	// Uncapturable says that it has refused its last park, for a reason of its own.

@@ -24,7 +24,8 @@ type Settings struct {
 	Window time.Duration
 	// MaxStall is the share of time stalled for memory above which new groups wait.
 	MaxStall float64
-	// MaxWait is how long the queue of commands and wakes may be before new groups wait.
+	// MaxWait is how long the queue of commands and wakes may be before new groups wait. Twice that is the longest that a
+	// command waits for what may well be free.
 	MaxWait time.Duration
 	// PauseReserve is kept from sandboxes, for the host to pause them with. It is never more than an eighth of the host.
 	PauseReserve uint64
@@ -85,8 +86,8 @@ type Settings struct {
 	FavouredShare float64
 	// A command is long-running after SlotTime, or later if many are. Until it is measured it fills a slot, for SlotIdle at most.
 	SlotTime, SlotIdle time.Duration
-	// A command with a bound on lost time keeps others like it waiting for BoundedTime at most, as it may never end.
-	BoundedTime time.Duration
+	// No command keeps another waiting for more than LongestWait, as it may never end.
+	LongestWait time.Duration
 	// Starting a sandbox on a busy host is taken to cost a core StartTime. A fork may overrun its caller's time by StartSlack.
 	StartTime, StartSlack time.Duration
 	// ReplayShare is the share of the cores that replayed commands may have beside others.
@@ -147,7 +148,7 @@ func Defaults() Settings {
 		SlotIdle:     400 * time.Millisecond,
 		SlotsPerCore: 2,
 		MinSlots:     6,
-		BoundedTime:  2 * time.Minute,
+		LongestWait:  2 * time.Minute,
 		StartTime:    100 * time.Millisecond,
 		ReplayShare:  0.25,
 		StartSlack:   500 * time.Millisecond,

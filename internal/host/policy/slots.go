@@ -9,34 +9,47 @@ import (
 // A host that starts every command at once runs them all slowly, and their own timers then fire. A command that waits
 // to start has no timer yet. So the host has a few slots for each core, and commands queue for them (journal/admission-by-cores.md).
 //
-// A command fills a slot only as far as it wants a core. One that sleeps, serves or waits for another fills none.
-// One that computes for long keeps its slot, or long commands would pile up. But it may never end, so a third of the
-// slots are always open to new commands. And one sandbox may fill them all, so another's first command passes its queue.
+// A command fills a slot only as far as it wants a core. One that sleeps, serves or waits for another fills none, nor does one that cannot begin.
+// One that computes for long keeps its slot, or long commands would pile up. But it may never end, so a third of the slots are
+// always open to new commands, and a sixth more to the families that have no long one. And one sandbox may fill them all, so
+// another's first command passes its queue.
 //
 // A quick command would wait many times its length for a slot. Nobody can tell it from a slow one beforehand, so further slots are kept
-// for sandboxes that have lately had only quick ones, or none. A wrong guess takes up one of those, so it starves nobody.
-//
-// Commands with a bound on lost time all have a raised CPU weight, so they would take time from each other, and be
-// interrupted. Such a command therefore also waits until the others that have a bound leave it a whole core (journal/max-lost.md).
+// for sandboxes that have lately had only quick ones, or none. A wrong guess takes up one of those, and is not made again for the
+// commands that wait with it, so it starves nobody.
 
 // A slotUse counts slots, by whether their commands are recent or long-running.
 type slotUse struct {
 	recent, long float64
+	// ofSlowFamilies is the part of recent whose families have a long command.
+	ofSlowFamilies float64
 	// express counts the commands that have express slots, until they are long.
 	express float64
-	// bounded is how many cores are wanted by the sandboxes in which a command with a bound runs.
-	bounded float64
+	// bounded is how many cores commands with a bound have reserved, and demand how many the holders of slots are known to want.
+	bounded, demand float64
 	// first counts at most one slot for each sandbox.
 	first float64
+}
+
+func (a *slotUse) add(b slotUse, times float64) {
+	a.recent += times * b.recent
+	a.long += times * b.long
+	a.ofSlowFamilies += times * b.ofSlowFamilies
+	a.express += times * b.express
+	a.bounded += times * b.bounded
+	a.demand += times * b.demand
+	a.first += times * b.first
 }
 
 // slotHistory is what one sandbox has of the slots.
 type slotHistory struct {
 	// holders are its commands whose callers are waiting for them.
 	holders []*request
-	// running and demand are as last sampled, but running leaves out the commands that have finished since.
+	family  string
+	// running, demand and blocked are as last sampled, but running leaves out the commands that have finished since.
 	running int
 	demand  float64
+	blocked bool
 	// detachedUntil is for how long its other commands count, which were left to run in the background.
 	detachedUntil time.Duration
 	use           slotUse
@@ -47,32 +60,51 @@ func (p *Policy) slots() float64 {
 	return max(float64(p.sample.Cores)*p.settings.SlotsPerCore, p.settings.MinSlots)
 }
 
+// fullOfLongOnes reports whether new commands have only the slots that are kept open for them.
+func (p *Policy) fullOfLongOnes() bool { return p.queue.slots.long > p.slots()*2/3 }
+
 // expressIsFree gives a sandbox one express slot at most. Once others have waited for long, it must have shown that it is quick.
+// A few need not, if the commands that keep them waiting may never end.
 func (p *Policy) expressIsFree(now time.Duration, r *request) bool {
-	if r.Bounded || p.queue.slots.express+1 > p.settings.ExpressShare*p.slots() {
+	if r.Bounded || r.cameWithLongOne || p.queue.slowTexts[r.Text] || p.queue.slots.express+1 > p.settings.ExpressShare*p.slots() {
 		return false
 	}
 	h := p.historyOf(r.Sandbox)
-	return len(h.slots.holders) == 0 && p.isQuick(r.Sandbox) && (now >= p.queue.behindUntil || h.cpu.commands >= 1)
+	mayGuess := now >= p.queue.behindUntil || p.fullOfLongOnes() && p.queue.slots.express+1 <= p.slots()/6+roundingError
+	return len(h.slots.holders) == 0 && p.isQuick(r.Sandbox) && (mayGuess || h.cpu.commands >= 1)
 }
 
 func (p *Policy) slotIsFree(r *request) bool {
 	use, slots := p.queue.slots, p.slots()
-	h := &p.historyOf(r.Sandbox).slots
-	// A sandbox that has the raised weight already takes no more from the others, and its commands may wait for each other.
-	if r.Bounded && !slices.ContainsFunc(h.holders, func(other *request) bool { return other.Bounded }) &&
-		int(math.Round(use.bounded)) >= max(p.sample.Cores, 1) {
+	if use.recent+use.long+1 <= slots || !p.historyOf(r.Sandbox).slots.computes() && use.first+1 <= slots {
+		return true
+	}
+	if !p.fullOfLongOnes() {
 		return false
 	}
-	return use.recent+use.long+1 <= slots || use.recent+1 <= slots/3 || !h.computes() && use.first+1 <= slots
+	if p.queue.slowFamilies[r.Family] {
+		return use.ofSlowFamilies+1 <= slots/3+roundingError
+	}
+	return use.recent+1 <= slots/3+roundingError || use.recent-use.ofSlowFamilies+1 <= slots/6+roundingError
 }
+
+// roundingError is what sums of slots may keep of those that have been freed.
+const roundingError = 1e-9
 
 // computes reports whether the sandbox's commands fill the better part of a slot.
 func (h *slotHistory) computes() bool { return math.Round(h.use.first) == 1 }
 
-// waitsForHost is false for a command that queues behind its own sandbox's, or is replayed, which says nothing about the host's load.
+// waitsForHost is false for a command whose wait says nothing about the host's load.
 func (p *Policy) waitsForHost(r *request) bool {
-	return r.Kind == Wake || r.Kind == Command && !r.Replayed && (r.why != CoresBusy || !p.historyOf(r.Sandbox).slots.computes())
+	switch {
+	case r.Kind != Command:
+		return r.Kind == Wake
+	case r.Replayed || r.why == Pausing:
+		return false
+	case r.why == Growth:
+		return p.isKnownToGrow(r)
+	}
+	return r.why != CoresBusy || !p.historyOf(r.Sandbox).slots.computes() // or else it queues behind its own sandbox's
 }
 
 // takeSlot is for a command that has been granted.
@@ -80,7 +112,7 @@ func (p *Policy) takeSlot(r *request) {
 	h := &p.historyOf(r.Sandbox).slots
 	r.express = r.express || !p.slotIsFree(r)
 	p.historyOf(r.Sandbox).cpu.commands++
-	h.holders = append(h.holders, r)
+	h.holders, h.family = append(h.holders, r), r.Family
 	h.detachedUntil = r.grantedAt + p.settings.SlotTime
 	r.unmeasuredUntil = r.grantedAt + p.settings.SlotIdle
 	p.countSlots(r.grantedAt, h)
@@ -99,7 +131,7 @@ func (p *Policy) countSlots(now time.Duration, h *slotHistory) {
 	var unmeasured, measured slotUse
 	for _, r := range h.holders {
 		kind := &measured
-		if r.unmeasuredUntil != 0 {
+		if r.unmeasuredUntil != 0 && !h.blocked {
 			kind = &unmeasured
 		}
 		switch {
@@ -110,9 +142,6 @@ func (p *Policy) countSlots(now time.Duration, h *slotHistory) {
 		default:
 			kind.recent++
 		}
-		if r.Bounded && now-r.grantedAt < p.settings.BoundedTime {
-			kind.bounded++
-		}
 	}
 	if now < h.detachedUntil {
 		measured.recent += float64(max(h.running-len(h.holders), 0))
@@ -121,47 +150,83 @@ func (p *Policy) countSlots(now time.Duration, h *slotHistory) {
 	measured.express = min(measured.express, h.demand-measured.recent)
 	measured.long = min(measured.long, h.demand-measured.recent-measured.express)
 
-	if measured.bounded > 0 { // the raised weight is the whole sandbox's
-		measured.bounded = h.demand
-	}
-
 	use := slotUse{recent: unmeasured.recent + measured.recent, long: unmeasured.long + measured.long, express: unmeasured.express + measured.express}
 	use.first = min(use.recent+use.long, 1)
-	// One grader that never ends must leave a core to the others.
-	use.bounded = min(unmeasured.bounded+measured.bounded, float64(max(p.sample.Cores-1, 1)))
-	p.queue.slots.first += use.first - h.use.first
-	p.queue.slots.bounded += use.bounded - h.use.bounded
-	p.queue.slots.recent += use.recent - h.use.recent
-	p.queue.slots.express += use.express - h.use.express
-	p.queue.slots.long += use.long - h.use.long
+	use.demand = measured.recent + measured.express + measured.long
+	use.bounded = p.reserved(now, h)
+	if use.recent > 0 && p.queue.slowFamilies[h.family] {
+		use.ofSlowFamilies = use.recent
+	}
+	p.queue.slots.add(h.use, -1)
+	p.queue.slots.add(use, 1)
 	h.use = use
 }
 
 // settleSlots counts the slots afresh for a new sample.
-func (p *Policy) settleSlots() {
-	now := p.sample.Now
+func (p *Policy) settleSlots(elapsed time.Duration) {
+	now, q := p.sample.Now, &p.queue
 	// Each command that turns out to be long lets another start. That must slow down until as many end as start.
-	excess := max(p.queue.slots.long/p.slots(), 1)
-	longAfter := time.Duration(excess * excess * float64(p.settings.SlotTime))
+	// A family's first answers only for the number of families that have one.
+	longAfter := func(long float64) time.Duration {
+		excess := max(long/p.slots(), 1)
+		return time.Duration(excess * excess * float64(p.settings.SlotTime))
+	}
+	first, further := longAfter(float64(len(q.slowFamilies))), longAfter(q.slots.long)
 
-	p.queue.slots = slotUse{}
+	var slow []*request
 	for i := range p.sample.Sandboxes {
 		s := &p.sample.Sandboxes[i]
 		h := &p.history[s.ID].slots
+		h.running, h.demand, h.blocked = s.Commands, s.Demand, s.Blocked
+		if h.blocked {
+			h.demand = 0
+		}
 		for _, r := range h.holders {
-			r.long = r.long || now-r.grantedAt > longAfter
-			switch {
-			case r.unmeasuredUntil == 0:
-			case s.Waking:
-				r.unmeasuredUntil = now + p.settings.SlotIdle
-			case s.DemandAt > r.grantedAt || now > r.unmeasuredUntil:
-				r.unmeasuredUntil = 0
+			p.followHolder(r, s, elapsed)
+			busy, age := math.Round(h.demand) > 0, now-r.grantedAt
+			if !r.long && (age > further || age > first && !r.express && !q.slowFamilies[r.Family]) {
+				if r.long = true; busy {
+					p.noteLong(r)
+				}
+			}
+			if r.long && busy {
+				slow = append(slow, r)
 			}
 		}
-		h.running = s.Commands
-		h.demand = s.Demand
+	}
+	clear(q.slowFamilies)
+	clear(q.slowTexts)
+	for _, r := range slow {
+		q.slowFamilies[r.Family], q.slowTexts[r.Text] = true, r.Text != 0
+	}
+	q.slots = slotUse{}
+	for i := range p.sample.Sandboxes {
+		h := &p.history[p.sample.Sandboxes[i].ID].slots
 		h.use = slotUse{}
 		p.countSlots(now, h)
+	}
+}
+
+func (p *Policy) followHolder(r *request, s *Sandbox, elapsed time.Duration) {
+	switch now := p.sample.Now; {
+	case r.unmeasuredUntil == 0:
+	case s.Waking || s.Blocked:
+		r.unmeasuredUntil = now + p.settings.SlotIdle
+	case s.DemandAt > r.grantedAt || now > r.unmeasuredUntil:
+		r.unmeasuredUntil = 0
+	}
+	if r.Bounded && r.unmeasuredUntil == 0 {
+		p.followReservation(r, p.history[s.ID].slots.demand, min(elapsed, p.sample.Now-r.grantedAt))
+	}
+}
+
+// noteLong keeps the commands that came with a long one from the express slots, unless their texts tell which are like it.
+func (p *Policy) noteLong(long *request) {
+	if slices.ContainsFunc(p.queue.waiting, func(r *request) bool { return r.Text != 0 && r.Text == long.Text }) {
+		return
+	}
+	for _, r := range p.queue.waiting {
+		r.cameWithLongOne = r.cameWithLongOne || (r.askedAt-long.askedAt).Abs() < p.settings.SlotTime/3
 	}
 }
 

@@ -1,0 +1,73 @@
+package policy
+
+import (
+	"math"
+	"slices"
+	"time"
+)
+
+// Commands with a bound on lost time all have a raised CPU weight, so they would take time from each other, and be interrupted.
+// A bound counts any shortfall from the cores that a sandbox is owed, and a test suite wants those only after a serial start.
+// So such a command reserves them all, and waits until the others that have a bound leave it that many (journal/max-lost.md).
+//
+// One that sleeps for longer than it has computed gives them back, unless the same command has been seen to want them again.
+
+// A reservation is a bounded command's claim on cores.
+type reservation struct {
+	// credit is how long it may sleep and keep its cores. lapsed says that it has had none left.
+	credit time.Duration
+	lapsed bool
+}
+
+// owed is how many cores a bounded command reserves.
+func (p *Policy) owed(r *request) int { return max(min(r.CPUs, p.sample.Cores), 1) }
+
+// waitsForReservation is told whether an earlier command does, which a smaller one must not pass.
+func (p *Policy) waitsForReservation(r *request, ahead bool) bool {
+	// A sandbox that has the raised weight already takes no more from the others, and its commands may wait for each other.
+	if !r.Bounded || slices.ContainsFunc(p.historyOf(r.Sandbox).slots.holders, func(other *request) bool { return other.Bounded }) {
+		return false
+	}
+	return ahead || int(math.Round(p.queue.slots.bounded))+p.owed(r) > max(p.sample.Cores, 1)
+}
+
+// reserved is how many cores a sandbox keeps from other bounded commands. The raised weight is the whole sandbox's.
+func (p *Policy) reserved(now time.Duration, h *slotHistory) (cores float64) {
+	for _, r := range h.holders {
+		if !r.Bounded || now-r.grantedAt >= p.settings.LongestWait {
+			continue
+		}
+		// One that wants every core must leave room for another.
+		owed := p.owed(r)
+		cores = max(cores, min(h.demand, float64(max(p.sample.Cores-owed, owed))))
+		if r.reservation.credit > 0 || !h.blocked && (r.unmeasuredUntil != 0 || p.queue.sleepers[r.Text]) {
+			cores = max(cores, float64(owed))
+		}
+	}
+	return cores
+}
+
+// followReservation is for a bounded command that has been measured.
+func (p *Policy) followReservation(r *request, demand float64, elapsed time.Duration) {
+	claim := &r.reservation
+	if math.Round(demand) == 0 {
+		claim.credit = max(claim.credit-elapsed, 0)
+		claim.lapsed = claim.lapsed || claim.credit == 0
+		return
+	}
+	claim.credit = min(claim.credit+elapsed, p.settings.Turn)
+	if claim.lapsed && claim.credit >= p.settings.GrowthPause && r.Text != 0 {
+		p.queue.sleepers.set(r.Text, true)
+	}
+}
+
+// byText has what is known of commands, by Request.Text. It forgets them all when it has many.
+type byText[T any] map[uint64]T
+
+func (m byText[T]) set(text uint64, value T) {
+	const most = 256
+	if _, known := m[text]; !known && len(m) >= most {
+		clear(m)
+	}
+	m[text] = value
+}
