@@ -71,7 +71,16 @@ func (rt *Runtime) AwaitedRoom() (memory, disk uint64) {
 }
 
 // admitLargeCall is the sandbox's process.Admitter. No call takes more than the sandbox's limit leaves.
+// One of no size is the next part of a copy that has been admitted, and waits only while the sandbox is held.
 func (s *Sandbox) admitLargeCall(call process.LargeCall, wait func() bool) (done func()) {
+	if call.Bytes == 0 {
+		for s.Resources.held.Load() {
+			if !wait() {
+				return nil
+			}
+		}
+		return func() {}
+	}
 	rt, endStall := s.rt, func() {}
 	defer func() { endStall() }()
 	report := sync.OnceFunc(func() { endStall = s.stalls.Begin(stall.Host, "its host has no capacity for a large read or write") })

@@ -11,6 +11,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/forkyard/forkyard/internal/sandbox/budget"
 	"github.com/forkyard/forkyard/internal/store/pagecache"
 	"github.com/forkyard/forkyard/internal/store/snapshot"
 )
@@ -144,8 +145,16 @@ func punch(file *os.File, size int64) error {
 func (d *Disk) copyData(ctx context.Context, to *os.File, data snapshot.Blob) error {
 	// The pages are charged to the daemon, so it does not let many gather.
 	const window, mostCached = 128 << 20, 32 << 20
+	room := budget.CopyRoomOf(ctx)
+	done, err := room.Admit(uint64(data.DataBytes()))
+	if err != nil {
+		return err
+	}
+	defer done()
 	for start := int64(0); start < data.Size(); start += window {
-		var err error
+		if err := room.GoOn(); err != nil {
+			return err
+		}
 		if start, err = d.copyWindow(ctx, to, data, start, window); err != nil {
 			return fmt.Errorf("copying a sparse file: %w", err)
 		}

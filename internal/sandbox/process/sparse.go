@@ -13,6 +13,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/forkyard/forkyard/internal/sandbox/budget"
 	"github.com/forkyard/forkyard/internal/sandbox/process/fds"
 	"github.com/forkyard/forkyard/internal/sandbox/tracee"
 	"github.com/forkyard/forkyard/internal/store/snapshot"
@@ -95,8 +96,8 @@ func (s *Sandbox) fillFor(tid int, fill func(context.Context) error) error {
 	case <-ctx.Done():
 		return ctx.Err()
 	}
-	err := fill(ctx)
-	if err != nil && !errors.Is(err, unix.ENOSPC) && ctx.Err() == nil {
+	err := fill(budget.WithCopyRoom(ctx, fillRoom{ctx, s, tid}))
+	if err != nil && !errors.Is(err, unix.ENOSPC) && !errors.Is(err, errGaveWay) && ctx.Err() == nil {
 		slog.Warn("a sparse or large file is left to be copied whole", "thread", tid, "error", err)
 	}
 	return err
@@ -132,8 +133,8 @@ func (s *Sandbox) unpreparedFile(up CopyUp) *os.File {
 		return nil
 	}
 	// An ordinary copy that runs out of room leaves no trace, but one into a prepared file changes its mtime.
-	var disk unix.Statfs_t
-	fits := unix.Fstatfs(int(file.Fd()), &disk) == nil && disk.Bavail*uint64(disk.Bsize) > up.Size+up.Size/64
+	var fs unix.Statfs_t
+	fits := unix.Fstatfs(int(file.Fd()), &fs) == nil && fs.Bavail*uint64(fs.Bsize) > up.Size+up.Size/64
 	if !fits || s.disk.Load().Filler.IsPrepared(int(file.Fd())) {
 		_ = file.Close()
 		return nil

@@ -1,0 +1,16 @@
+# Siblings that write a byte to a sparse file fill their host's disk
+
+**Ids.** DIS-4. **Found** by the check of sandboxes' disks, of 8c5bf625. It is fixed.
+
+**How it showed.** Twelve forks wrote two bytes to an inherited file of 2 GiB that had 500 MiB of data, on a host's disk of 4 GiB. All were `SandboxLost`.
+
+**Cause.** The daemon copies a sparse file's data at its first write, and so it does for a clone that has failed. No freeze of the sandbox stops that, and nobody admitted it.
+
+**Fix.** A copy of 8 MiB or more waits in the same line as a program's own [large write](one-large-read.md), and the host moves other sandboxes to make room. Any copy also waits, between its parts of 128 MiB, while its sandbox is held.
+The thread that waits for the copy cannot stop, and a pause may be what makes room. So a waiting copy gives way as soon as a stop interrupts its thread, which begins again afterwards.
+
+**A wrong guess.** Admitting each part alone would let all twelve copy a little and then wait. None could finish, and each would have to give up its work to be moved.
+
+**What is left.** A thread that is stopped five times while it waits for one copy, without being moved, then makes that copy unadmitted.
+
+**Tests.** `TestTheCopyOfASparseFileWaitsForRoom`.
