@@ -46,6 +46,7 @@ docs/backup.md has the steps of a restore.`,
 		if err != nil {
 			return err
 		}
+		limitHeap()
 		config := backup.Config{Dir: args[0], Etcd: f.ledgerConfig(keys), Progress: cmd.ErrOrStderr()}
 		if config.Store, err = blob.Open(cmd.Context(), f.store); err != nil {
 			return err

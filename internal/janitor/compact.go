@@ -99,7 +99,7 @@ func (j *Janitor) compact(ctx context.Context, packs listing, within scope, mine
 	defer stop(nil)
 	go j.watchPaused(ctx, samplePaused(c.records), stop)
 	for _, w := range c.windows(packs, roots, within) {
-		if err = c.step(ctx, w); err != nil {
+		if err = c.stepInParts(ctx, w); err != nil {
 			break
 		}
 	}
@@ -152,6 +152,24 @@ func (c *compaction) windows(packs listing, roots *ledger.Roots, within scope) (
 	return windows
 }
 
+var errManyChunks = errors.New("the window has more chunks than fit in memory")
+
+// stepInParts halves a window until its chunks fit in memory, as nothing but a survey tells how many a pack has.
+func (c *compaction) stepInParts(ctx context.Context, w window) error {
+	for size, rest := len(w.packs), w.packs; len(rest) > 0; {
+		part := w.only(rest[:min(size, len(rest))])
+		switch err := c.step(ctx, part); {
+		case errors.Is(err, errManyChunks):
+			size = (len(part.packs) + 1) / 2
+		case err != nil:
+			return err
+		default:
+			rest = rest[len(part.packs):]
+		}
+	}
+	return nil
+}
+
 func (c *compaction) step(ctx context.Context, w window) error {
 	if !slices.ContainsFunc(w.packs, func(id pack.ID) bool { return w.movable[id] }) {
 		return nil
@@ -161,8 +179,11 @@ func (c *compaction) step(ctx context.Context, w window) error {
 	if !w.promising(records) {
 		return nil
 	}
-	s, err := c.takeSurvey(blob.Optional(ctx), c.reader, records, within, func() { c.giveWay(ctx, c.began) })
-	if err != nil {
+	s := &survey{reader: c.reader, wanted: within, giveWay: func() { c.giveWay(ctx, c.began) }}
+	if len(w.packs) > 1 {
+		s.whenFull = func() error { return errManyChunks }
+	}
+	if err := c.takeSurvey(blob.Optional(ctx), s, records); err != nil {
 		return err
 	}
 	for r, err := range s.failed {
@@ -258,8 +279,11 @@ type uploads struct{ *pack.Uploader }
 // whose packs they may come to share.
 func (c *compaction) rewrite(ctx context.Context, rewriter *snapshot.Rewriter, uploader *pack.Uploader, upload pack.UploadID, group, lenders []ledger.Record) error {
 	roots, errs := make([]snapshot.Root, len(group)), make([]error, len(group))
+	writing := make(turns, c.memory.packBytes/snapshot.BatchBytes)
 	err := c.byKind(ctx, group, func(i int) {
 		c.giveWay(ctx, c.began)
+		writing <- struct{}{}
+		defer func() { <-writing }()
 		roots[i], errs[i] = rewriter.Rewrite(ctx, *ledger.RootOf(group[i]))
 	})
 	if err != nil {

@@ -31,6 +31,11 @@ func (j *Janitor) Diff(ctx context.Context, req *api.DiffRequest, stream *connec
 }
 
 func (j *Janitor) diff(ctx context.Context, req *api.DiffRequest, send func(*api.DiffResponse) error) error {
+	done, err := j.memory.diffing.take(ctx)
+	if err != nil {
+		return err
+	}
+	defer done()
 	reader, err := j.chunks()
 	if err != nil {
 		return err

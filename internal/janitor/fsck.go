@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
 
 	"github.com/forkyard/forkyard/api"
 	"github.com/forkyard/forkyard/internal/ledger"
@@ -112,6 +113,11 @@ func (j *Janitor) resumeCollection(ctx context.Context, checked ledger.StoreMark
 }
 
 func (j *Janitor) check(ctx context.Context, quick bool) (*api.FsckResponse, error) {
+	done, err := j.memory.checking.take(ctx)
+	if err != nil {
+		return nil, err
+	}
+	defer done()
 	// A pack is leaked only if it was listed before the roots were read.
 	before, err := j.list(ctx)
 	if err != nil {
@@ -129,7 +135,7 @@ func (j *Janitor) check(ctx context.Context, quick bool) (*api.FsckResponse, err
 	own := sync.OnceValues(func() (view, error) { return j.listView(ctx, read) })
 	res := new(api.FsckResponse)
 	var mu sync.Mutex
-	seen := map[uint64]bool{}
+	live := liveCount{most: j.memory.hashes, lengths: map[uint64]uint32{}}
 	found := func(some *api.CheckResponse) error {
 		if len(some.Chunks) != len(some.Lengths) {
 			return errors.New("a janitor has sent chunks without their lengths")
@@ -138,9 +144,7 @@ func (j *Janitor) check(ctx context.Context, quick bool) (*api.FsckResponse, err
 		defer mu.Unlock()
 		res.Missing, res.Damaged = append(res.Missing, some.Missing...), append(res.Damaged, some.Damaged...)
 		for i, hash := range some.Chunks {
-			if !seen[hash] {
-				seen[hash], res.LiveBytes = true, res.LiveBytes+uint64(some.Lengths[i])
-			}
+			live.add(hash, some.Lengths[i])
 		}
 		return nil
 	}
@@ -153,7 +157,7 @@ func (j *Janitor) check(ctx context.Context, quick bool) (*api.FsckResponse, err
 	if err := errors.Join(err, parts.Wait()); err != nil {
 		return nil, err
 	}
-	res.Roots, res.StoredBytes = uint64(len(v.records)), v.after.bytes()
+	res.Roots, res.StoredBytes, res.LiveBytes = uint64(len(v.records)), v.after.bytes(), live.bytes()
 	for id, info := range before {
 		if _, still := v.after[id]; still && !v.roots.Reach(id) {
 			res.Leaked = append(res.Leaked, info.Name)
@@ -172,8 +176,16 @@ type view struct {
 
 // readView reads every record anew, so that it checks the collector's view too.
 func (j *Janitor) readView(ctx context.Context, rev int64) (v view, err error) {
-	v.roots, err = j.ledger.ReadRoots(ctx, rev, eachState(func(r ledger.Record, _ string) { v.records = append(v.records, r) }))
+	v.roots, err = j.ledger.ReadRoots(ctx, rev, eachState(func(r ledger.Record, _ string) { v.records = append(v.records, outline(r)) }))
 	return v, err
+}
+
+// outline returns only what a check needs of a record: its root, and what decides its part.
+func outline(r ledger.Record) ledger.Record {
+	if s, ok := r.(*ledger.Sandbox); ok {
+		return &ledger.Sandbox{ID: s.ID, Line: s.Line, Root: s.Root}
+	}
+	return r
 }
 
 // eachState also shows visit a lost sandbox's salvaged files, as a record of their own. what names either in a report.
@@ -224,6 +236,11 @@ func (j *Janitor) checkPart(ctx context.Context, v view, req *api.CheckRequest, 
 }
 
 func (j *Janitor) checkView(ctx context.Context, v view, quick bool, found func(*api.CheckResponse) error) error {
+	done, err := j.memory.checkingPart.take(ctx)
+	if err != nil {
+		return err
+	}
+	defer done()
 	reader, err := j.chunks()
 	if err != nil {
 		return err
@@ -238,25 +255,40 @@ func (j *Janitor) checkView(ctx context.Context, v view, quick bool, found func(
 		}
 		return !listed
 	})
-	s, err := j.takeSurvey(ctx, reader, records, func(pack.ID) bool { return true }, nil)
-	if err != nil {
-		return err
-	}
-	maps.Copy(unreadable, s.failed)
 	f := findings{missing: map[pack.ID]bool{}, damaged: map[pack.ID]error{}, unreadable: unreadable}
 	for id := range v.roots.Packs {
 		if _, ok := v.after[id]; !ok {
 			f.missing[id] = true
 		}
 	}
-	if err := j.checkPacksTwice(ctx, s, v.after, quick, &f); err != nil {
+	s := &survey{reader: reader, wanted: func(pack.ID) bool { return true }}
+	s.whenFull = func() error {
+		some := findings{missing: map[pack.ID]bool{}, damaged: map[pack.ID]error{}}
+		if err := j.checkPacksTwice(ctx, s, v.after, quick, &some); err != nil {
+			return err
+		}
+		maps.Copy(f.missing, some.missing)
+		maps.Copy(f.damaged, some.damaged)
+		return s.report(found)
+	}
+	if err := j.takeSurvey(ctx, s, records); err != nil {
 		return err
 	}
+	if err := s.whenFull(); err != nil {
+		return err
+	}
+	maps.Copy(unreadable, s.failed)
 	res := new(api.CheckResponse)
 	if err := j.confirm(ctx, f, res); err != nil {
 		return err
 	}
 	res.Missing, res.Damaged = shorten(res.Missing), shorten(res.Damaged)
+	return found(res)
+}
+
+// report tells found of the chunks that s holds.
+func (s *survey) report(found func(*api.CheckResponse) error) error {
+	res := new(api.CheckResponse)
 	for _, refs := range s.chunks {
 		for _, ref := range refs {
 			res.Chunks, res.Lengths = append(res.Chunks, binary.LittleEndian.Uint64(ref.Hash[:])), append(res.Lengths, ref.Length)
@@ -283,8 +315,12 @@ func (j *Janitor) checkPacksTwice(ctx context.Context, s *survey, listed listing
 	if err := j.checkPacks(ctx, s, listed, quick, f); err != nil || quick || !blob.Replicated(j.store) {
 		return err
 	}
-	again := maps.Clone(listed)
-	maps.DeleteFunc(again, func(id pack.ID, _ blob.Info) bool { return !f.missing[id] && f.damaged[id] == nil })
+	again := listing{}
+	for id := range s.chunks {
+		if f.missing[id] || f.damaged[id] != nil {
+			again[id] = listed[id]
+		}
+	}
 	if len(again) == 0 {
 		return nil
 	}
@@ -305,12 +341,18 @@ func (j *Janitor) checkPacks(ctx context.Context, s *survey, listed listing, qui
 	var mu sync.Mutex
 	reads, ctx := errgroup.WithContext(ctx)
 	reads.SetLimit(storeCalls)
+	room := semaphore.NewWeighted(j.memory.packBytes)
 	for id, refs := range s.chunks {
 		info, ok := listed[id]
 		if !ok {
 			continue
 		}
 		reads.Go(func() error {
+			bytes := min(info.Size, j.memory.packBytes)
+			if err := room.Acquire(ctx, bytes); err != nil {
+				return err
+			}
+			defer room.Release(bytes)
 			err := j.checkPack(ctx, info, refs, quick)
 			mu.Lock()
 			defer mu.Unlock()

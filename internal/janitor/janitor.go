@@ -72,6 +72,7 @@ type Janitor struct {
 	stock    stock
 	clock    *clock
 	refusals refusals
+	memory   memory
 	start    start
 	// pausing has the incarnations that are being asked to pause expired sandboxes.
 	pausing sync.Map
@@ -115,14 +116,14 @@ func New(config Config) (*Janitor, error) {
 	config.Self.Role = ledger.Janitor
 	// Walking waits on the store far more than it computes.
 	parallel := min(max(16*runtime.NumCPU(), 32), 128)
-	members := config.Ledger.NewMembers()
+	members, memory := config.Ledger.NewMembers(), newMemory()
 	return &Janitor{
-		config: config, ledger: config.Ledger, store: config.Store,
+		config: config, ledger: config.Ledger, store: config.Store, memory: memory,
 		roots: config.Ledger.NewRootReader(), stock: stock{large: largeStore}, partBytes: leastPartBytes, doubt: cache.DoubtFor,
 		start:   start{judging: make(chan struct{}, 1)},
 		members: members, clock: newClock(members, wallClock), parallelRoots: parallel, compacting: make(chan struct{}, 1),
 		chunks: func() (snapshot.Reader, error) {
-			return cache.New(cache.Config{Store: config.Store, MemoryBytes: 512 << 20, MaxStoreReads: 2 * parallel})
+			return cache.New(cache.Config{Store: config.Store, MemoryBytes: memory.cacheBytes, MaxStoreReads: 2 * parallel})
 		},
 	}, nil
 }
@@ -211,7 +212,7 @@ func (j *Janitor) renew(ctx context.Context) error {
 		j.start.judged.Store(false)
 	}
 	// Before registering, so that a restore does not void the new incarnation too.
-	checking, cancel := context.WithTimeout(ctx, 2*time.Second)
+	checking, cancel := context.WithTimeout(ctx, ledger.ShortTerm)
 	defer cancel()
 	j.storeUnchecked.Store(true)
 	if err := j.checkStore(checking); err != nil && ctx.Err() == nil {

@@ -131,8 +131,8 @@ func (j *Janitor) soundRoots(ctx context.Context, manifests []pack.Ref, isBroken
 		return nil, err
 	}
 	candidates = slices.DeleteFunc(candidates, func(r ledger.Record) bool { return ledger.RootOf(r).IsZero() || isBroken(*ledger.RootOf(r)) })
-	s, err := j.takeSurvey(ctx, reader, candidates, func(pack.ID) bool { return false }, nil)
-	if err != nil {
+	s := &survey{reader: reader, wanted: func(pack.ID) bool { return false }}
+	if err := j.takeSurvey(ctx, s, candidates); err != nil {
 		return nil, err
 	}
 	for _, err := range slices.AppendSeq(errs, maps.Values(s.failed)) {

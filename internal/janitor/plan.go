@@ -33,6 +33,16 @@ type window struct {
 	wasteOnly       bool
 }
 
+// only returns the window of some of w's packs.
+func (w window) only(packs []pack.ID) window {
+	movable := map[pack.ID]bool{}
+	for _, id := range packs {
+		movable[id] = w.movable[id]
+	}
+	w.packs, w.movable = packs, movable
+	return w
+}
+
 // promising reports whether a survey, which reads every node, could find work.
 // While a job runs, its sandboxes pin nearly everything.
 func (w window) promising(records []ledger.Record) bool {

@@ -2,6 +2,7 @@ package janitor
 
 import (
 	"context"
+	"maps"
 	"slices"
 	"sync"
 
@@ -15,29 +16,40 @@ type survey struct {
 	reader snapshot.Reader
 	// wanted says in which packs to note chunks.
 	wanted func(pack.ID) bool
+	// whenFull, unless it is nil, is called each time that chunks has as many as the janitor's memory allows. Those are then
+	// forgotten, and some may be noted again. Its error ends the survey.
+	whenFull func() error
+	// giveWay, unless it is nil, is called before each record.
+	giveWay func()
 
-	// walked has the pack.Location of each node below which everything has been noted.
+	// walked has the pack.Location of nodes below which everything has been noted. Ancestors come first, so it has those that most share.
 	walked sync.Map
 
 	mu sync.Mutex
 	// chunks has each pack's chunks by offset.
 	chunks map[pack.ID]map[uint32]pack.Ref
-	// failed has the records that could not be read. None of their chunks is noted.
+	// most bounds both counts.
+	most, chunkCount, walkedCount int
+	// failed has the records that could not be read. None of their nodes is noted.
 	failed map[ledger.Record]error
+	end    context.CancelCauseFunc
 }
 
-// takeSurvey walks records, which are in the order of ledger.ReadRoots. giveWay, unless it is nil, is called before each.
-func (j *Janitor) takeSurvey(ctx context.Context, reader snapshot.Reader, records []ledger.Record, wanted func(pack.ID) bool, giveWay func()) (*survey, error) {
-	s := &survey{
-		reader: reader, wanted: wanted,
-		chunks: map[pack.ID]map[uint32]pack.Ref{}, failed: map[ledger.Record]error{},
-	}
-	return s, j.byKind(ctx, records, func(i int) {
-		if giveWay != nil {
-			giveWay()
+// leavesAtATime is how many one walk keeps to itself.
+const leavesAtATime = 2048
+
+// takeSurvey walks records, which are in the order of ledger.ReadRoots.
+func (j *Janitor) takeSurvey(ctx context.Context, s *survey, records []ledger.Record) error {
+	s.chunks, s.failed, s.most = map[pack.ID]map[uint32]pack.Ref{}, map[ledger.Record]error{}, j.memory.chunks
+	ctx, s.end = context.WithCancelCause(ctx)
+	defer s.end(nil)
+	_ = j.byKind(ctx, records, func(i int) { // it fails only with ctx
+		if s.giveWay != nil {
+			s.giveWay()
 		}
 		s.walk(ctx, records[i])
 	})
+	return context.Cause(ctx)
 }
 
 // kind orders records so that ancestors tend to come first.
@@ -75,42 +87,67 @@ func (j *Janitor) byKind(ctx context.Context, records []ledger.Record, do func(i
 	return ctx.Err()
 }
 
-// walk shares what it found only if it got to the end. Otherwise another root
+// walk shares the nodes that it found only if it got to the end. Otherwise another root
 // would skip nodes that nobody has looked below.
 func (s *survey) walk(ctx context.Context, r ledger.Record) {
-	found := map[pack.Location]pack.Ref{}
+	nodes := map[pack.Location]pack.Ref{}
+	var leaves []pack.Ref
 	err := snapshot.Walk(ctx, s.reader, *ledger.RootOf(r), func(ref pack.Ref, isLeaf bool) (bool, error) {
 		if isLeaf {
 			if s.wanted(ref.Pack) {
-				found[ref.Location] = ref
+				leaves = append(leaves, ref)
+			}
+			if len(leaves) == leavesAtATime {
+				s.note(ctx, leaves)
+				leaves = leaves[:0]
 			}
 			return false, nil
 		}
-		if _, again := found[ref.Location]; again {
+		if _, again := nodes[ref.Location]; again {
 			return false, nil
 		}
 		if _, walked := s.walked.Load(ref.Location); walked {
 			return false, nil
 		}
-		found[ref.Location] = ref
-		return true, nil
+		nodes[ref.Location] = ref
+		return true, ctx.Err()
 	})
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if err != nil {
-		s.failed[r] = err
+	if err == nil {
+		s.note(ctx, slices.AppendSeq(leaves, maps.Values(nodes)))
 		return
 	}
-	for _, ref := range found {
-		if ref.Hash.IsNode() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.failed[r] = err
+}
+
+// note holds up all other walks while whenFull runs.
+func (s *survey) note(ctx context.Context, refs []pack.Ref) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, ref := range refs {
+		if ref.Hash.IsNode() && s.walkedCount < s.most {
 			s.walked.Store(ref.Location, nil)
+			s.walkedCount++
 		}
-		if s.wanted(ref.Pack) {
-			if s.chunks[ref.Pack] == nil {
-				s.chunks[ref.Pack] = map[uint32]pack.Ref{}
+		if _, noted := s.chunks[ref.Pack][ref.Offset]; noted || !s.wanted(ref.Pack) {
+			continue
+		}
+		if s.chunkCount >= s.most && s.whenFull != nil {
+			if ctx.Err() != nil {
+				return
 			}
-			s.chunks[ref.Pack][ref.Offset] = ref
+			if err := s.whenFull(); err != nil {
+				s.end(err)
+				return
+			}
+			s.chunks, s.chunkCount = map[pack.ID]map[uint32]pack.Ref{}, 0
 		}
+		if s.chunks[ref.Pack] == nil {
+			s.chunks[ref.Pack] = map[uint32]pack.Ref{}
+		}
+		s.chunks[ref.Pack][ref.Offset] = ref
+		s.chunkCount++
 	}
 }
 

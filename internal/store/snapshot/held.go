@@ -9,7 +9,12 @@ import (
 
 // A rewrite holds all the directories that it moves, and a sandbox chooses how large those are. So all rewrites and samples of
 // a process share one pool for them.
-var heldPool = &quota.Pool{Size: min(debug.SetMemoryLimit(-1)/16, 1<<30)}
+var heldPool = newHeldPool()
+
+func newHeldPool() *quota.Pool { return &quota.Pool{Size: min(debug.SetMemoryLimit(-1)/16, 1<<30)} }
+
+// FitToHeap is for a process that sets its heap's limit itself. It must do so before it rewrites anything.
+func FitToHeap() { heldPool = newHeldPool() }
 
 // heldPerLink is about what a link takes in its node, and in the lists and maps of a rewrite.
 const heldPerLink = 512
