@@ -256,6 +256,8 @@ format() {
 	esac
 }
 
+others_suffice() { [[ $1 != mon* ]] || ceph mon getmap -o "$dir/$1.monmap"; }
+
 # A new monitor copies the quorum's store before it votes. A new OSD serves a
 # placement group only once it holds it, or can fetch what is asked for.
 reformat() {

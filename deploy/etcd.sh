@@ -61,6 +61,8 @@ promote() {
 	[[ $now != *isLearner* ]] || ask "$1" cluster/member/promote "{\"ID\":\"$(id_in "$now")\"}" >/dev/null
 }
 
+others_suffice() { remove "$1"; }
+
 format() { :; }
 
 # The old identity has cast votes that this disk does not remember, so it is

@@ -113,6 +113,9 @@ open_dir() {
 	[[ -n $(members "$kinds" 2>/dev/null) ]] || default_layout >>layout
 }
 
+# others_suffice NAME: whether the cluster can do without the data of a daemon that has been stopped. Scripts whose daemons vote replace it.
+others_suffice() { :; }
+
 # dispatch VERB [NAME...]
 dispatch() {
 	local verb=$1 name names
@@ -128,6 +131,10 @@ dispatch() {
 	stop) stop $names ;;
 	replace)
 		stop "${1:?name what to replace}"
+		if ! (retry others_suffice "$1"); then
+			spawn run "$1"
+			die "$1 has not been erased, as the others have no quorum without it; start them first"
+		fi
 		rm -rf "${dir:?}/$1"
 		spawn run "$1"
 		await
