@@ -10,8 +10,6 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
-
-	"github.com/forkyard/forkyard/internal/knownbug"
 )
 
 const (
@@ -26,9 +24,6 @@ func TestAProcessThatIsKilledWhileItClonesCanExit(t *testing.T) {
 
 // A kill can come after resume has polled a leader, which is then resumed from its exit.
 func TestABatchEndsIfItsProcessIsKilled(t *testing.T) {
-	if knownbug.Shows(t, "CHK-5", `in round \d+, `+waitsOn) {
-		return
-	}
 	raceAKill(t, waitsOn)
 }
 

@@ -36,7 +36,7 @@ func TryOverride() error {
 	if err != nil {
 		return fmt.Errorf("starting a traced process: %w", err)
 	}
-	child := new(Tracer).track(pid)
+	child := (&Tracer{byID: map[int]*Thread{}, alarm: alarm{thread: unix.Gettid()}}).track(pid)
 	if _, _, err := child.wait(0); err != nil {
 		return err
 	}

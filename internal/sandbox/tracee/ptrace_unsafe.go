@@ -109,5 +109,15 @@ func (t *Thread) Pending(shared bool) (infos [][]byte, err error) {
 	}
 }
 
+// interruptCalls is siginterrupt(3): the signal's handler stays, and a call that it interrupts fails with EINTR.
+func interruptCalls(signal unix.Signal) {
+	const restart = 0x10000000 // SA_RESTART
+	var action struct{ handler, flags, restorer, mask uint64 }
+	// Neither fails for a signal that can be caught.
+	_, _, _ = unix.RawSyscall6(unix.SYS_RT_SIGACTION, uintptr(signal), 0, uintptr(unsafe.Pointer(&action)), 8, 0, 0)
+	action.flags &^= restart
+	_, _, _ = unix.RawSyscall6(unix.SYS_RT_SIGACTION, uintptr(signal), uintptr(unsafe.Pointer(&action)), 0, 8, 0, 0)
+}
+
 // addressOf is for memory that Go does not manage.
 func addressOf(mapped []byte) uint64 { return uint64(uintptr(unsafe.Pointer(&mapped[0]))) }

@@ -77,19 +77,12 @@ func (tr *Tracer) ReleaseAll() {
 }
 
 func (tr *Tracer) findLeaders(threads []*Thread) {
-	var byID map[int]*Thread
 	for _, t := range threads {
 		if unix.Tgkill(t.TID, t.TID, 0) == nil {
 			continue
 		}
-		if byID == nil {
-			byID = map[int]*Thread{}
-			for _, known := range tr.threads {
-				byID[known.TID] = known
-			}
-		}
 		status, _ := ReadFields(t.TID, "status") // empty if it was killed
-		if t.leader = byID[int(status.Uint("Tgid", 10))]; t.leader != nil {
+		if t.leader = tr.byID[int(status.Uint("Tgid", 10))]; t.leader != nil {
 			t.halted, t.leader.leads = t.halted || t.leader.halted, true
 		}
 	}

@@ -50,9 +50,14 @@ type Thread struct {
 	backAfter time.Duration // of its own running
 }
 
+// track is for a thread that we have just begun to trace. An earlier one with its id has gone, as a leader does in an exec.
+// Requests go by id, so that one must make no more: it would let this one go with our registers.
 func (tr *Tracer) track(tid int) *Thread {
+	if earlier := tr.byID[tid]; earlier != nil {
+		earlier.state = released
+	}
 	t := &Thread{TID: tid, tracer: tr, doorbell: unix.SIGSTKFLT}
-	tr.threads = append(tr.threads, t)
+	tr.threads, tr.byID[tid] = append(tr.threads, t), t
 	return t
 }
 
@@ -189,10 +194,14 @@ func (t *Thread) settle(status unix.WaitStatus) error {
 
 // wait returns the thread's next stop. An exit is reported as ErrGone, and the thread is let go.
 func (t *Thread) wait(flags int) (status unix.WaitStatus, ok bool, err error) {
+	if flags&unix.WNOHANG == 0 {
+		t.tracer.alarm.set()
+		defer t.tracer.alarm.clear()
+	}
 	for {
 		pid, err := unix.Wait4(t.TID, &status, unix.WALL|flags, nil)
 		switch {
-		case errors.Is(err, unix.EINTR):
+		case errors.Is(err, unix.EINTR) && !t.isExiting():
 			continue
 		case err == nil && pid == 0:
 			return 0, false, nil
@@ -202,7 +211,7 @@ func (t *Thread) wait(flags int) (status unix.WaitStatus, ok bool, err error) {
 			return status, true, nil
 		case err == nil && status.Stopped():
 			_ = ptrace(unix.PTRACE_DETACH, t.TID, 0, 0)
-		case err != nil: // it was reaped meanwhile, or an exec gave it its leader's id
+		case err != nil: // it was reaped meanwhile, an exec gave it its leader's id, or its exit waits for us
 			t.tracer.lost = true
 		}
 		if t.rebuilding() { // it may have cloned a thread that we trace, and never heard of
@@ -211,6 +220,13 @@ func (t *Thread) wait(flags int) (status unix.WaitStatus, ok bool, err error) {
 		t.state = released
 		return 0, false, fmt.Errorf("thread %d: %w", t.TID, ErrGone)
 	}
+}
+
+// isExiting reports whether the thread is past its exit stop.
+func (t *Thread) isExiting() bool {
+	const flags, exiting = 9, 0x4 // PF_EXITING
+	stat, err := ReadStat(t.TID)
+	return err == nil && stat.Field(flags)&exiting != 0
 }
 
 // RunFor lets a thread that has made no calls for us run for a moment, and interrupts it again. Changes to Regs

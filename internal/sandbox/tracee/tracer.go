@@ -29,12 +29,14 @@ const UsualSlack = 50_000
 type Tracer struct {
 	work    chan func()
 	threads []*Thread
-	lost    bool // some thread may be traced that we cannot detach
+	byID    map[int]*Thread // the latest with each id
+	lost    bool            // some thread may be traced that we cannot detach
+	alarm   alarm
 }
 
 // NewTracer starts a Tracer. The caller must Close it.
 func NewTracer() *Tracer {
-	tr := &Tracer{work: make(chan func())}
+	tr := &Tracer{work: make(chan func()), byID: map[int]*Thread{}}
 	go tr.serve(nil)
 	return tr
 }
@@ -53,6 +55,7 @@ func (tr *Tracer) serve(locked chan<- struct{}) {
 		return
 	}
 	_ = unix.Prctl(unix.PR_SET_TIMERSLACK, UsualSlack, 0, 0, 0) // it cannot fail
+	tr.alarm.thread = unix.Gettid()
 	for f := range tr.work {
 		f()
 	}
