@@ -19,6 +19,7 @@ A host remembers the *shapes* that it has restored, for as long as its incarnati
 | The call sites that were found in files | They are checked for every capture, and then only remembered. |
 | Commands, open requests and warnings | A trial never read them. |
 | Sizes on the disk and in memory | A capture has a shape only if its restore needs under an eighth of each limit and of its free disk. |
+| What pages hold | A capture has no shape if its restore would decide anything by that. [At first it had.](bugs/a-skipped-trial-never-resumes.md) |
 
 **It includes the files that a restore opens.** For each name on the way to an open or mapped file, and to each point on which a jail mounts, it has the type, mode, owner, extended attributes and link target, or that the name is missing.
 A mapped file counts with its exact size, and any other with the magnitude of its size in MiB. So does the summary of the tree, by which the disk is set up. Directories are content-addressed, so the result for one that siblings share is remembered by its hash.

@@ -165,9 +165,7 @@ func (s *Sandbox) noteMounts(r *run) error {
 // openedOnDisk returns the paths of the disk that a restore opens or mounts on, given those that it opens in each container.
 func (all containers) openedOnDisk(opened []map[string]fds.Use) map[string]fds.Use {
 	onDisk := map[string]fds.Use{}
-	add := func(path string, use fds.Use) {
-		onDisk[path] = fds.Use{Maps: use.Maps || onDisk[path].Maps, Writes: use.Writes || onDisk[path].Writes}
-	}
+	add := func(path string, use fds.Use) { onDisk[path] = use.And(onDisk[path]) }
 	for i := range max(len(all), 1) {
 		var c jail.Container // without containers, a path is the disk's own
 		if len(all) > 0 {

@@ -20,6 +20,7 @@ import (
 	"github.com/forkyard/forkyard/internal/sandbox/process"
 	"github.com/forkyard/forkyard/internal/sandbox/process/fds"
 	"github.com/forkyard/forkyard/internal/sandbox/stall"
+	"github.com/forkyard/forkyard/internal/sandbox/tracee"
 	"github.com/forkyard/forkyard/internal/store/snapshot"
 )
 
@@ -27,9 +28,6 @@ import (
 // and each name on the way to a file that the restore opens or mounts on. It is taken from the capture's manifest, as a trial would
 // read that. Captures of one shape restore alike on one host. See journal/shapes.md.
 type shape [sha256.Size]byte
-
-// farFromLimit is the part of a limit that a restore may need and still have a shape. Nearer to it, exact sizes matter.
-const farFromLimit = 8
 
 // shapeOf fails for a capture that must be tried itself.
 func (rt *Runtime) shapeOf(ctx context.Context, c *Capture, limits *api.Limits, occasion process.Occasion) (shape, error) {
@@ -46,14 +44,14 @@ func (rt *Runtime) shapeOf(ctx context.Context, c *Capture, limits *api.Limits, 
 	}
 	room, limit := state.Room, diskBytes(limits)
 	free := min(room.GetFree(), limit, state.Disk.under(limit, manifest.Files).room())
-	nearMemory := uint64(c.trialRoom.memory) > min(limits.MemoryMb<<20, rt.mostMemory)/farFromLimit
-	nearDisk := room.GetInherited() > 0 || len(state.Processes) > 0 && withMetadata(room.GetOwn()) > free/farFromLimit
+	nearMemory := uint64(c.trialRoom.memory) > min(limits.MemoryMb<<20, rt.mostMemory)/process.FarFromLimit
+	nearDisk := room.GetInherited() > 0 || len(state.Processes) > 0 && withMetadata(room.GetOwn()) > free/process.FarFromLimit
 	if nearMemory || nearDisk {
 		return shape{}, errors.New("its restore comes near a limit")
 	}
 	sum := sha256.New()
 	image := &process.Image{State: state.Processes, Memory: manifest.Memory, Needs: state.Needs}
-	inEach, err := process.WriteShape(ctx, sum, image, occasion, rt.cfg.Chunks)
+	inEach, err := process.WriteShape(ctx, sum, image, process.Limits{Threads: int(limits.Processes), OpenFiles: int(limits.OpenFiles)}, occasion, rt.cfg.Chunks)
 	if err != nil {
 		return shape{}, err
 	}
@@ -121,7 +119,7 @@ func (rt *Runtime) shapeOfNames(ctx context.Context, dir snapshot.Tree, paths []
 	}
 	children := map[string]child{}
 	for _, p := range paths {
-		fmt.Fprintf(sum, "%q %t %t\n", p.path, p.use.Maps, p.use.Writes)
+		fmt.Fprintf(sum, "%q %v\n", p.path, p.use)
 		name, rest, deeper := strings.Cut(p.path, "/")
 		c := children[name]
 		if deeper {
@@ -169,6 +167,9 @@ func writeEntry(sum hash.Hash, e snapshot.Entry, use fds.Use) error {
 		return fmt.Errorf("%q is copied up with its other names", e.Name)
 	}
 	size := e.Data.Size()
+	if use.PagedTo >= uint64(size)+tracee.PageSize {
+		return fmt.Errorf("%q ends before a segment, whose pages processes may then come to share", e.Name)
+	}
 	if !use.Maps {
 		size = fds.Magnitude(size >> 20) // a large file is copied up in another way
 	}

@@ -73,6 +73,8 @@ type captures struct {
 	store      *store
 	smaps      allMappings
 	deltaBytes int // in the views so far
+	// pinnedBytes is what the threads' lists of robust mutexes will cost a restore.
+	pinnedBytes uint64
 
 	untranslated *UncapturableError
 }
@@ -149,7 +151,7 @@ func (p *Pending) Draft() (*Image, error) {
 	if image.State, err = c.encode(); err != nil {
 		return nil, err
 	}
-	image.RestoreBytes = restoreBytes(c.state, blobs)
+	image.RestoreBytes = restoreBytes(c.state, blobs) + c.pinnedBytes
 	c.store.commit(c.containers)
 	p.draft = image
 	return image, nil

@@ -138,8 +138,11 @@ func exitWords(tid int, clearTID, robustHead uint64) (words []uint64, links []sp
 }
 
 // exitPages returns the pages of both. An exiting thread cannot wait for the pager, so these must stay present.
-func exitPages(tid int, clearTID, robustHead uint64) (needed pages) {
-	words, touched := exitWords(tid, clearTID, robustHead)
+func exitPages(tid int, clearTID, robustHead uint64) pages {
+	return pagesOfExit(exitWords(tid, clearTID, robustHead))
+}
+
+func pagesOfExit(words []uint64, touched []span) (needed pages) {
 	for _, addr := range words {
 		touched = append(touched, span{Start: addr, End: addr + futexSize})
 	}

@@ -34,12 +34,14 @@ func (p pages) holdsWord(addr uint64) bool {
 func (c *capture) saveExitWords(pid int, out *state.Process) error {
 	const owner, costOfEach = 1<<30 - 1, 128 // FUTEX_TID_MASK
 	shared := sharedForWriting(out.Memory)
-	if shared == nil {
-		return nil
+	if shared != nil {
+		out.ExitWords = map[uint64]uint32{}
 	}
-	out.ExitWords = map[uint64]uint32{}
 	for _, t := range out.Threads {
-		words, _ := exitWords(pid, t.ClearTid, t.RobustList)
+		words, links := exitWords(pid, t.ClearTid, t.RobustList)
+		if len(links) > 1 { // a restore pins these pages, and each may need a page table
+			c.all.pinnedBytes += 2 * pagesOfExit(words, links).bytes()
+		}
 		for _, addr := range words {
 			var word [futexSize]byte
 			if !shared.holdsWord(addr) || tracee.ReadMemory(pid, addr, word[:]) != nil { // then the kernel cannot write it either

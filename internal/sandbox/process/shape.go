@@ -19,16 +19,26 @@ import (
 
 // Two images have the same shape if a restore asks the same of the kernel for both, but for the bytes that it copies. The shape is
 // the whole saved state, less the few things that this file takes out by name. So a new field can cost trials, and can hide nothing.
-// What a restore works out by itself is not compared but done, for each image. See journal/shapes.md.
+// What a restore works out by itself is not compared but done, for each image. Where it would decide by what pages hold, the image
+// has no shape. See journal/shapes.md.
+
+// FarFromLimit is the part of a limit that a restore may need and still have a shape. Nearer to it, exact sizes matter.
+const FarFromLimit = 8
+
+// Limits are those of a sandbox.
+type Limits struct{ Threads, OpenFiles int }
 
 // WriteShape adds an image's shape to sum, and returns the files that its restore opens in each container. It fails if the image must be tried itself.
-func WriteShape(ctx context.Context, sum hash.Hash, image *Image, occasion Occasion, reader snapshot.Reader) (opened []map[string]fds.Use, err error) {
+func WriteShape(ctx context.Context, sum hash.Hash, image *Image, limits Limits, occasion Occasion, reader snapshot.Reader) (opened []map[string]fds.Use, err error) {
 	if len(image.State) == 0 {
 		return nil, nil
 	}
 	plan, err := newPlan(image, occasion)
 	if err != nil {
 		return nil, err
+	}
+	if plan.comesNear(limits) {
+		return nil, errors.New("its restore comes near a limit")
 	}
 	for _, one := range plan.containers {
 		own, err := writeShape(ctx, one, sum, image, reader)
@@ -38,6 +48,17 @@ func WriteShape(ctx context.Context, sum hash.Hash, image *Image, occasion Occas
 		opened = append(opened, own)
 	}
 	return opened, nil
+}
+
+func (p *plan) comesNear(limits Limits) bool {
+	var threads, files, areas int
+	for process, l := range p.processes {
+		threads, areas = threads+len(process.Threads), max(areas, len(l.areas))
+	}
+	for _, one := range p.containers {
+		files = max(files, len(one.state.Files.GetFiles()))
+	}
+	return threads > limits.Threads/FarFromLimit || files > limits.OpenFiles/FarFromLimit || areas > mostMappings()/FarFromLimit
 }
 
 // writeShape is for one container, and leaves the plan of no other use.
@@ -53,10 +74,13 @@ func writeShape(ctx context.Context, plan *plan, sum hash.Hash, image *Image, re
 	if err != nil {
 		return nil, err
 	}
+	r := &restorer{ctx: ctx, options: RestoreOptions{Reader: reader}, state: saved, blobs: image.Memory}
+	if shareable, _ := r.candidates(copyShortSegments(plan.layouts, plan.noteSegments(opened))); shareable != nil {
+		return nil, errors.New("what its processes come to share depends on their pages")
+	}
 	for _, blob := range image.Memory[:saved.FileBlobs] {
 		fmt.Fprintln(sum, blob.Hash())
 	}
-	r := &restorer{ctx: ctx, options: RestoreOptions{Reader: reader}, blobs: image.Memory}
 	for _, p := range saved.Processes {
 		if !p.Zombie {
 			if err := r.reduceMemory(p.Memory, plan.layouts[p.Pid]); err != nil {
@@ -72,6 +96,24 @@ func writeShape(ctx context.Context, plan *plan, sum hash.Hash, image *Image, re
 	fmt.Fprintln(sum, len(encoded))
 	sum.Write(encoded)
 	return opened, err
+}
+
+// noteSegments stands in for restorer.segmentEnds. It takes a file that is not written to be long enough, and has opened say so.
+func (p *plan) noteSegments(opened map[string]fds.Use) (ends map[uint32]uint64) {
+	ends, files := map[uint32]uint64{}, p.state.Files.GetFiles()
+	for _, l := range p.layouts {
+		for _, a := range l.areas {
+			if a.File == 0 || int(a.File) > len(files) || !a.isPaged() {
+				continue
+			}
+			path := string(files[a.File-1].GetPath().GetName())
+			if use, ok := opened[path]; ok && !use.Writes {
+				opened[path] = use.And(fds.Use{PagedTo: a.Offset + a.End - a.Start})
+				ends[a.File] = opened[path].PagedTo
+			}
+		}
+	}
+	return ends
 }
 
 // reduceMemory replaces each area's sets of pages with what decides the calls for it.

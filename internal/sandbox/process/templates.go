@@ -2,9 +2,12 @@ package process
 
 import (
 	"cmp"
+	"fmt"
 	"hash/maphash"
 	"maps"
+	"os"
 	"slices"
+	"sync"
 
 	"golang.org/x/sys/unix"
 
@@ -170,6 +173,11 @@ func (c *copyPlan) addTemplates(from candidate) {
 		if t.filled == nil {
 			continue
 		}
+		// Each clone copies the page tables too, and holds them until all processes have been made.
+		if saved := theirs.saved * len(t.users) / len(users); (t.pageTables()-1)*len(c.layouts) > saved {
+			c.alikeCopies += saved
+			continue
+		}
 		t.span = span{Start: t.users[0].place.Start}
 		for _, s := range t.users {
 			t.End, s.template = max(t.End, s.place.End), t
@@ -180,6 +188,41 @@ func (c *copyPlan) addTemplates(from candidate) {
 	for _, s := range from.hashed {
 		s.hashes = nil
 	}
+}
+
+// pageTables counts those that its pages need.
+func (t *template) pageTables() int {
+	const reach = 512 * pageSize
+	var covered pages
+	for _, run := range t.filled.shifted(-t.filled[0].Start) {
+		covered = covered.add(span{Start: run.Start &^ (reach - 1), End: (run.End + reach - 1) &^ (reach - 1)})
+	}
+	return int(covered.bytes() / reach)
+}
+
+// mostMappings returns how many the kernel lets a process have.
+var mostMappings = sync.OnceValue(func() int {
+	most := 65530 // its default
+	text, _ := os.ReadFile("/proc/sys/vm/max_map_count")
+	_, _ = fmt.Sscan(string(text), &most)
+	return most
+})
+
+// hasMappingsToSpare reports whether every process can hold the templates while it maps its areas. Taking one can split it.
+func (c *copyPlan) hasMappingsToSpare() bool {
+	const ours = 256 // init's own, and a scratch
+	for _, l := range c.layouts {
+		count := ours + len(c.templates) + len(l.areas)
+		for _, a := range l.areas {
+			if a.template != nil {
+				count++
+			}
+		}
+		if count > mostMappings() {
+			return false
+		}
+	}
+	return true
 }
 
 // planCopies sets r.copies and r.layouts, and finds the zone for templates: one where no process has anything.
@@ -200,7 +243,8 @@ func (r *restorer) planCopies(scratch uint64) error {
 	}
 	used := append(slices.Clip(r.used), span{Start: scratch - tracee.MaxScratch, End: scratch + tracee.MaxScratch})
 	start, err := tracee.FindRoom(used)
-	if zone := (span{Start: start, End: start + r.copies.size}); err == nil && zone.End <= tracee.UserTop && pages(used).union(nil).within(zone) == nil {
+	zone := span{Start: start, End: start + r.copies.size}
+	if err == nil && zone.End <= tracee.UserTop && pages(used).union(nil).within(zone) == nil && r.copies.hasMappingsToSpare() {
 		r.templates = zone
 	} else { // each then gets its own copies, which may still fit
 		r.layouts = copyShortSegments(r.plan.layouts, ends)
@@ -233,8 +277,8 @@ type tally struct {
 	size   int
 	// missed counts the pages that each has like some other, but not like the template.
 	missed map[*sharer]int
-	// distinct counts the different pages of the group, and copies those that it would have with the template.
-	distinct, copies int
+	// distinct counts the different pages of the group, copies those that it would have with the template, and saved those that it would not.
+	distinct, copies, saved int
 }
 
 func tallyOf(group []*sharer) tally {
@@ -251,7 +295,7 @@ func tallyOf(group []*sharer) tally {
 				}
 			}
 		}
-		t.distinct, t.copies = t.distinct+len(votes), t.copies-(most-1)
+		t.distinct, t.copies, t.saved = t.distinct+len(votes), t.copies-(most-1), t.saved+most-1
 		if t.donors[i] == nil {
 			continue
 		}

@@ -11,7 +11,16 @@ import (
 )
 
 // A Use says what a restore does with a path, beside opening it.
-type Use struct{ Maps, Writes bool }
+type Use struct {
+	Maps, Writes bool
+	// PagedTo is how far into the file a paged segment reaches. If the file ends sooner, the segment is copied instead.
+	PagedTo uint64
+}
+
+// And returns what two uses of one path come to.
+func (u Use) And(other Use) Use {
+	return Use{Maps: u.Maps || other.Maps, Writes: u.Writes || other.Writes, PagedTo: max(u.PagedTo, other.PagedTo)}
+}
 
 // Magnitude is for a number that a restore only passes on, where nothing but its sign and size can matter.
 func Magnitude[T ~int32 | ~int64 | ~uint64](n T) T { return T(bits.Len64(uint64(n))) }
@@ -49,8 +58,8 @@ func (s *State) Reduce(blobs int) (map[string]Use, error) {
 			if path.Exhausted || path.Sparse {
 				return nil, fmt.Errorf("the restore of %q goes by its contents", path.Name)
 			}
-			use := opened[string(path.Name)]
-			opened[string(path.Name)] = Use{Maps: use.Maps || file.Mapped, Writes: use.Writes || path.CopyUp || file.Flags&unix.O_ACCMODE != unix.O_RDONLY}
+			use := Use{Maps: file.Mapped, Writes: path.CopyUp || file.Flags&unix.O_ACCMODE != unix.O_RDONLY}
+			opened[string(path.Name)] = use.And(opened[string(path.Name)])
 			if isOnDisk(string(path.Name)) && file.Position < largestFile/2 {
 				file.Position = Magnitude(file.Position)
 			}
