@@ -33,6 +33,8 @@ type Group struct {
 	// work counts the goroutines that use its descriptors.
 	work sync.WaitGroup
 	disk *disk
+	// ownFault has an element while a fault has the Group's own turn. See inTurn.
+	ownFault chan struct{}
 
 	offloadedBytes atomic.Uint64
 	overhead       overhead

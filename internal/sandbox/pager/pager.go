@@ -86,7 +86,9 @@ type Pager struct {
 	// shared is the root of the file system that holds the bases.
 	shared *os.File
 	// loaders bounds the windows that are being read ahead, and so the memory of their buffers.
-	loaders       *semaphore.Weighted
+	loaders *semaphore.Weighted
+	// faults has an element for each of the sharedFaults that is reading.
+	faults        chan struct{}
 	sharedBytes   atomic.Int64
 	relievedBytes atomic.Uint64
 	overheadBytes atomic.Int64
@@ -124,6 +126,7 @@ func New(cfg Config) (*Pager, error) {
 	}
 	loaders := semaphore.NewWeighted(int64(max(2*runtime.NumCPU(), 8)))
 	p := &Pager{cfg: cfg, device: device, shared: shared, loaders: loaders, mostSpaces: mostSpaces(), bases: map[chunk.Hash]*base{}}
+	p.faults = make(chan struct{}, sharedFaults)
 	fd, err := unix.Openat(int(shared.Fd()), ".", unix.O_TMPFILE|unix.O_RDWR|unix.O_CLOEXEC, 0o600)
 	if err != nil {
 		return nil, errors.Join(fmt.Errorf("making a file for the backlog: %w", err), device.Close(), shared.Close())
@@ -144,7 +147,7 @@ func (p *Pager) CopiedBytes() uint64 { return p.copiedBytes.Load() }
 // NewGroup returns the Group of a sandbox. fail is called, perhaps more than once and from any goroutine, when a
 // program waits for a page that cannot be had. The program waits until it is killed. fail must not wait for Close.
 func (p *Pager) NewGroup(fail func(error)) *Group {
-	g := &Group{pager: p, fail: fail, disk: &disk{dir: p.cfg.Dir, backlog: p.backlog}}
+	g := &Group{pager: p, fail: fail, disk: &disk{dir: p.cfg.Dir, backlog: p.backlog}, ownFault: make(chan struct{}, 1)}
 	g.life, g.end = context.WithCancel(context.Background())
 	return g
 }
