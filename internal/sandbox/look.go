@@ -66,7 +66,7 @@ func (w *threadWatch) look(r *run, now time.Time, elapsed time.Duration) stall.L
 			look.Unbroken = max(look.Unbroken, now.Sub(t.since))
 		}
 	}
-	r.processes.NoteAsleep(resting, func(id int) bool { _, ok := threads[id]; return ok })
+	r.processes.NoteAsleep(resting, func(id int) bool { _, ok := threads[id]; return ok }, now)
 	// Processes that began and ended between two looks have left only their CPU time. They are taken to have waited as the others did.
 	unseen := max(look.Used-ran, 0)
 	likely := time.Duration(look.Threads[stall.Runnable])*elapsed - look.Used
@@ -122,7 +122,7 @@ func (r *run) lookAtThread(id int, was seenThread, now time.Time, elapsed time.D
 			t.slept = t.wait
 		}
 		if t.wait == stall.Asleep {
-			r.processes.NoteStatus(id, status)
+			r.processes.NoteStatus(id, status, now)
 		}
 	}
 	if moved || t.wait != was.wait {

@@ -66,7 +66,15 @@ CI met this on a machine that lost 40% of its cores' time. After a standstill of
 A thread's last run is read from the scheduler's clock, which stops while time is stolen. So init seemed to have run 4 s into the standstill.
 Init is now also asked exactly: one that sleeps, and has sent nothing, has reaped nothing. A program's thread has not run if it has blocked no more often than when the meter,
 or a check for idleness, saw it asleep before the standstill. One that fell asleep after the last look has only the clock, which errs towards `Interrupted`.
-So `TestADaemonThatStoodStillMarksWhatRanMeanwhile` still fails on such a machine. A cure needs each core's clock, or the sandbox's CPU time, as of the last beat.
+A cure for that would need each core's clock as of the last beat.
+
+`TestADaemonThatStoodStillMarksWhatRanMeanwhile` (T-9) checks for idleness first, so it depends on the count alone. With the scheduler's clock made 0.6 s late, it fails without the count.
+With the count it passed 68 runs, 56 of them beside real-time loops that took 43% of each core. By reading, three races could still lose the count, and each needs only a core to be taken away at the wrong moment.
+- The check read a thread's status after it had said that it sleeps, and before its switch was counted. It now reads again once the thread shows its call.
+- The meter replaced the count with an older one that it had read before. A lower count no longer replaces one that was noted meanwhile.
+- The meter removed the count of a thread that had started after its listing. It now removes only those from before that.
+
+`TestALateLookDoesNotUndoWhatIdleHasSeen` forces the last two, and failed without the fix. The first cannot be forced. It costs a check for idleness one more read for each thread.
 
 The same clock hid a timer. The watch worked out anew at each look when a sleep had begun, so with 40% stolen a `sleep 2` still seemed to have 0.8 s left
 when it ended, and never came within the 0.3 s that count. The watch now keeps its first result for each sleep.

@@ -26,8 +26,9 @@ type quietThread struct {
 // Idle reports, without stopping anything, whether every thread is blocked, and how long until the first of their
 // timeouts. It cannot see timers: Pending.NextTimer, from a capture that follows, has the last word.
 func (s *Sandbox) Idle() (idle bool, next time.Duration, err error) {
+	began := time.Now()
 	s.mu.Lock()
-	s.quiet, s.quietSince = nil, time.Now()
+	s.quiet, s.quietSince = nil, began
 	s.mu.Unlock()
 	clocks, err := s.readOffsets()
 	if err != nil || s.largeCalls.Load() > 0 {
@@ -62,8 +63,11 @@ func (s *Sandbox) Idle() (idle bool, next time.Duration, err error) {
 			switch state {
 			case 'T':
 			case 'S':
-				s.NoteStatus(tid, status)
 				next = min(next, s.untilWake(tid, clocks, &clock))
+				// The first status may be from before its switch was counted. Once it has shown its call, that has been.
+				if again, _ := tracee.ReadFields(tid, "status"); strings.HasPrefix(again.Get("State"), "S") {
+					s.NoteStatus(tid, again, began)
+				}
 			default:
 				next = 0
 			}

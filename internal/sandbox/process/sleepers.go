@@ -29,19 +29,20 @@ type switchCount struct {
 	at       time.Time
 }
 
-// NoteStatus is given the status of a thread that sleeps, which has just been read. It is for RanSince and date.
-func (s *Sandbox) NoteStatus(tid int, status tracee.Fields) {
-	s.sleepers.noteCount(tid, status.Uint("voluntary_ctxt_switches", 10))
+// NoteStatus is given the status of a thread that sleeps, which has been read since then. It is for RanSince and date.
+func (s *Sandbox) NoteStatus(tid int, status tracee.Fields, since time.Time) {
+	s.sleepers.noteCount(tid, status.Uint("voluntary_ctxt_switches", 10), since)
 }
 
-// noteCount returns when the thread was first seen to have blocked that often.
-func (all *sleepers) noteCount(tid int, switches uint64) time.Time {
+// noteCount returns when the thread was first seen to have blocked that often. A reader can lose its core for long, so a
+// lower count that it has read since then does not replace one that has been noted meanwhile.
+func (all *sleepers) noteCount(tid int, switches uint64, since time.Time) time.Time {
 	all.mu.Lock()
 	defer all.mu.Unlock()
 	if all.counts == nil {
 		all.counts = map[int]switchCount{}
 	}
-	if switches != all.counts[tid].switches {
+	if known := all.counts[tid]; switches > known.switches || switches < known.switches && !known.at.After(since) {
 		all.counts[tid] = switchCount{switches, time.Now()}
 	}
 	return all.counts[tid].at
@@ -51,7 +52,7 @@ func (all *sleepers) noteCount(tid int, switches uint64) time.Time {
 // The scheduler forgets when it moves a thread to another CPU as that falls asleep. See journal/bugs/moved-sleeper.md.
 func (all *sleepers) date(tid int, o observation) observation {
 	if !o.isDated() && o.switches != 0 {
-		ago := time.Since(all.noteCount(tid, o.switches))
+		ago := time.Since(all.noteCount(tid, o.switches, time.Now()))
 		o.seenAt = monotonic() - int64(ago)
 	}
 	return o
@@ -70,8 +71,9 @@ func (all *sleepers) sleptThrough(tid int, since time.Time) bool {
 	return err == nil && status.Uint("voluntary_ctxt_switches", 10) == count.switches
 }
 
-// NoteAsleep is told of the threads that have fallen asleep since the last time. lives tells which others are still there. It does not wait.
-func (s *Sandbox) NoteAsleep(tids []int, lives func(tid int) bool) {
+// NoteAsleep is told of the threads that have fallen asleep since the last time. lives tells which others were there when it listed them,
+// since then. It does not wait.
+func (s *Sandbox) NoteAsleep(tids []int, lives func(tid int) bool, since time.Time) {
 	all := &s.sleepers
 	all.mu.Lock()
 	defer all.mu.Unlock()
@@ -79,7 +81,7 @@ func (s *Sandbox) NoteAsleep(tids []int, lives func(tid int) bool) {
 		all.unseen, all.observed = map[int]bool{}, map[int]observation{}
 	}
 	maps.DeleteFunc(all.observed, func(tid int, _ observation) bool { return !lives(tid) })
-	maps.DeleteFunc(all.counts, func(tid int, _ switchCount) bool { return !lives(tid) })
+	maps.DeleteFunc(all.counts, func(tid int, count switchCount) bool { return !lives(tid) && count.at.Before(since) })
 	maps.DeleteFunc(all.unseen, func(tid int, _ bool) bool { return !lives(tid) })
 	for _, tid := range tids {
 		all.unseen[tid] = true
