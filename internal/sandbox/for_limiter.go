@@ -71,7 +71,7 @@ func (s forLimiter) DropCopies() {
 			return nil, err
 		}
 		defer release()
-		return nil, s.parking.offloadRun(ctx, s.limited)
+		return nil, s.parking.offloadRun(ctx, s.limited, nil)
 	}, nil)
 	if err != nil {
 		slog.Debug("cannot drop the copies that a sandbox's processes have been given", "sandbox", s.id, "err", err)

@@ -6,13 +6,14 @@ import (
 	"time"
 
 	"github.com/forkyard/forkyard/api"
+	"github.com/forkyard/forkyard/internal/sandbox/pager"
 	"github.com/forkyard/forkyard/internal/sandbox/process"
 	"github.com/forkyard/forkyard/internal/sandbox/stall"
 )
 
 // Offload moves what an idle sandbox's processes have written to local disk, from where the pager brings back what
 // they touch again. Unlike parking it costs the next call next to nothing. It never waits for a call or a capture,
-// gives way to a call, and reports whether it got to try.
+// gives way to a call or a timer, and reports whether it got to try.
 func (s *Sandbox) Offload(ctx context.Context) (tried bool, err error) {
 	return watched(ctx, s, s.parking.offloadIfIdle, nil)
 }
@@ -27,10 +28,17 @@ func (p *parking) offloadIfIdle(ctx context.Context) (tried bool, err error) {
 	if r == nil || s.life.Err() != nil {
 		return false, nil
 	}
-	if idle, _, err := r.processes.Idle(); err != nil || !idle {
+	idle, next, err := r.processes.Idle()
+	if err != nil || !idle {
 		return false, nil //nolint:nilerr // a process has just ended, so it is not idle
 	}
-	return p.offload(ctx, r)
+	ctx, giveWay := context.WithCancelCause(ctx)
+	defer giveWay(nil)
+	tried, err = p.offload(ctx, r, newOffloadWatch(r, next, giveWay))
+	if err != nil && errors.Is(context.Cause(ctx), pager.ErrEnough) && s.life.Err() == nil {
+		return false, nil
+	}
+	return tried, err
 }
 
 // OffloadNow is Offload for a sandbox that need not be idle. It waits for calls and captures, and tries again
@@ -51,7 +59,8 @@ func (p *parking) offloadNow(ctx context.Context) (tried bool, err error) {
 		return false, nil // it is parked
 	}
 	for began := time.Now(); ; time.Sleep(20 * time.Millisecond) {
-		tried, err := p.offload(ctx, r)
+		_, next, _ := r.processes.Idle() // which is zero unless it is idle
+		tried, err := p.offload(ctx, r, newOffloadWatch(r, next, func(error) {}))
 		if api.KindOf(err) != api.Uncapturable || time.Since(began) > transientPatience {
 			return tried, err
 		}
@@ -59,18 +68,18 @@ func (p *parking) offloadNow(ctx context.Context) (tried bool, err error) {
 }
 
 // offload gives way to a call. The caller holds the whole gate.
-func (p *parking) offload(ctx context.Context, r *run) (tried bool, err error) {
+func (p *parking) offload(ctx context.Context, r *run, watch *offloadWatch) (tried bool, err error) {
 	s := p.sandbox
 	ctx, finish := s.untilCalled(ctx)
-	err = p.offloadRun(ctx, r)
+	err = p.offloadRun(ctx, r, watch)
 	if called := finish(); called && err != nil && s.life.Err() == nil {
 		return false, nil
 	}
 	return true, s.explain(err)
 }
 
-// offloadRun needs the whole gate.
-func (p *parking) offloadRun(ctx context.Context, r *run) error {
+// offloadRun needs the whole gate. Without a watch, the caller answers for the time that it takes.
+func (p *parking) offloadRun(ctx context.Context, r *run, watch *offloadWatch) error {
 	s := p.sandbox
 	done, err := s.captures.admit(r.privateBytes())
 	if err != nil {
@@ -82,7 +91,13 @@ func (p *parking) offloadRun(ctx context.Context, r *run) error {
 	defer r.jail.KeepThawed()()
 	defer s.stalls.Begin(stall.Pause, "its sandbox's memory is being offloaded")()
 	err = s.contain(func() error {
-		return r.processes.OffloadWatched(ctx, func() func() error { return s.captures.watchFrozen(r) })
+		return r.processes.OffloadWatched(ctx, func(hasNews func() bool) func() error {
+			check, end := s.captures.watchFrozen(r), watch.begin(s, hasNews)
+			return func() error {
+				end()
+				return check()
+			}
+		})
 	})
 	for i, container := range r.processes.Containers() {
 		for _, mounts := range container.TakeUncovered(s.rt.cfg.Files.StatDir(), r.gauge.id) {

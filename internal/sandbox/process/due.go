@@ -80,9 +80,19 @@ func (w *restWatch) timedOut(t *thread) bool {
 func (w *restWatch) hasNews(t *thread) bool {
 	process := t.status.Uint("Tgid", 10)
 	if _, known := w.ticked[process]; !known {
-		w.ticked[process] = slices.ContainsFunc(timerfdsOf(t.TID), func(info tracee.Fields) bool { return info.Uint("ticks", 10) > 0 })
+		w.ticked[process] = hasTicked(t.TID)
 	}
-	return w.ticked[process] || t.status.Uint("SigPnd", 16)|t.status.Uint("ShdPnd", 16) != 0
+	return w.ticked[process] || pendingIn(t.status) != 0
+}
+
+// pendingIn returns the signals that wait for a thread or for its process.
+func pendingIn(status tracee.Fields) uint64 {
+	return status.Uint("SigPnd", 16) | status.Uint("ShdPnd", 16)
+}
+
+// hasTicked reports whether a thread has a timerfd to read.
+func hasTicked(tid int) bool {
+	return slices.ContainsFunc(timerfdsOf(tid), func(info tracee.Fields) bool { return info.Uint("ticks", 10) > 0 })
 }
 
 // timerfdsOf returns the fdinfo of each timerfd that a thread has open.

@@ -113,7 +113,7 @@ func TestAProcessThatIsKilledWhileFrozenOnlyDelaysWork(t *testing.T) {
 			return err
 		},
 		"offload": func(b *box) error {
-			return b.OffloadWatched(b.Context(), func() func() error {
+			return b.OffloadWatched(b.Context(), func(func() bool) func() error {
 				b.killAndReapAThread()
 				return func() error { return nil }
 			})

@@ -25,19 +25,36 @@ const (
 // Offload frees the memory that the processes have written, which the pager brings back as they touch it, but for
 // what they share since a fork. They stand still meanwhile. Init must not start commands. If it fails, or ctx ends, they run on.
 func (s *Sandbox) Offload(ctx context.Context) error {
-	return s.OffloadWatched(ctx, func() func() error { return func() error { return nil } })
+	return s.OffloadWatched(ctx, func(func() bool) func() error { return func() error { return nil } })
 }
 
 // OffloadWatched is Offload that calls watch once the processes have stopped, and its result before they run again.
-func (s *Sandbox) OffloadWatched(ctx context.Context, watch func() (check func() error)) error {
+// Between the two, any goroutine may ask hasNews whether a signal or a timerfd would have roused one.
+func (s *Sandbox) OffloadWatched(ctx context.Context, watch func(hasNews func() bool) (check func() error)) error {
 	f, err := s.freeze(ctx, false)
 	if err != nil {
 		return err
 	}
 	defer f.Thaw()
-	check := watch()
+	check := watch(f.isRoused)
 	err = f.visitEach(ctx, leastOffload, func(v *visit) error { return v.offload(ctx) })
 	return errors.Join(check(), err)
+}
+
+func (f *Frozen) isRoused() bool {
+	for _, p := range f.processes {
+		for _, t := range p.threads {
+			status, _ := tracee.ReadFields(t.TID, "status")                    // empty if it was killed
+			unheeded := pendingIn(t.status)&t.Mask | signalBit(unix.SIGSTKFLT) // the last ends our own calls
+			if pendingIn(status)&^unheeded != 0 {
+				return true
+			}
+		}
+		if p.threads != nil && hasTicked(p.pid) {
+			return true
+		}
+	}
+	return false
 }
 
 // A visit is one process of a frozen sandbox, with a scratch in it.
