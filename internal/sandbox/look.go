@@ -36,6 +36,8 @@ type threadWatch struct {
 	used    time.Duration
 	// awake says that some thread was runnable, or waited for the host.
 	awake bool
+	// overcounted is by how much the waits for cores that were counted, and the CPU time, have lately been beyond what looks found.
+	overcounted time.Duration
 }
 
 // look brings w up to date. A thread that has not run is as it was, so a sandbox that sleeps costs one read.
@@ -47,7 +49,7 @@ func (w *threadWatch) look(r *run, now time.Time, elapsed time.Duration) stall.L
 	threads := make(map[int]seenThread, len(w.threads))
 	var ran time.Duration
 	var resting []int
-	cores := coreUse{}
+	cores, changed := coreUse{}, false
 	for _, id := range r.jail.Cgroup().ThreadIDs() {
 		was := w.threads[id]
 		t, delayed, alive := r.lookAtThread(id, was, now, elapsed)
@@ -59,7 +61,8 @@ func (w *threadWatch) look(r *run, now time.Time, elapsed time.Duration) stall.L
 			resting = append(resting, id)
 		}
 		ran += max(t.ran-was.ran, 0)
-		cores.add(id, max(t.ran-was.ran, 0), delayed)
+		changed = changed || was.since.IsZero()
+		cores.add(id, max(t.ran-was.ran, 0), delayed, t.wait == stall.Runnable)
 		look.Threads[t.wait]++
 		if t.wait.OnHost() {
 			look.Answers += max(t.runs-was.runs, 0)
@@ -67,29 +70,55 @@ func (w *threadWatch) look(r *run, now time.Time, elapsed time.Duration) stall.L
 		}
 	}
 	r.processes.NoteAsleep(resting, func(id int) bool { _, ok := threads[id]; return ok }, now)
-	// Processes that began and ended between two looks have left only their CPU time. They are taken to have waited as the others did.
+	// Processes that began and ended between two looks have left only their CPU time.
 	unseen := max(look.Used-ran, 0)
-	likely := time.Duration(look.Threads[stall.Runnable])*elapsed - look.Used
-	look.Delayed = cores.delayedByOthers(elapsed, unseen, float64(look.Used)/float64(max(ran, 1)), likely)
+	uncounted := w.uncounted(look, cores.delayed())
+	if !changed && unseen == 0 && len(threads) == len(w.threads) { // the kernel's counts are exact
+		uncounted = 0
+	}
+	look.Delayed = cores.delayedByOthers(elapsed, unseen, uncounted)
 	w.threads, w.used, w.awake = threads, used, look.Threads[stall.Asleep] < len(threads)
 	return look
 }
 
-// coreUse has what threads have done since the last look, by the cores that they may run on.
-type coreUse map[unix.CPUSet]struct{ ran, delayed time.Duration }
+// uncounted estimates the waits for cores that the kernel has not told of, because they are not over or their threads have ended.
+// A thread that is runnable at a look is taken to have been so since the one before, and whatever of that it has not run it has waited.
+// That is right on average, but only if the looks that find too little are set against those that find too much.
+func (w *threadWatch) uncounted(look stall.Look, counted time.Duration) time.Duration {
+	const remembered = 6 // looks; a longer memory would hide the waits that follow
+	beyond := time.Duration(look.Threads[stall.Runnable])*look.Elapsed - look.Used - counted - w.overcounted
+	w.overcounted = min(max(-beyond, 0), remembered*stall.Interval)
+	return max(beyond, 0)
+}
 
-func (c coreUse) add(thread int, ran, delayed time.Duration) {
+// coreUse has what threads have done since the last look, by the cores that they may run on.
+type coreUse map[unix.CPUSet]struct {
+	ran, delayed time.Duration
+	runnable     int
+}
+
+func (c coreUse) add(thread int, ran, delayed time.Duration, runnable bool) {
 	var allowed unix.CPUSet
-	if ran+delayed > 0 && unix.SchedGetaffinity(thread, &allowed) == nil {
+	if (runnable || ran+delayed > 0) && unix.SchedGetaffinity(thread, &allowed) == nil {
 		use := c[allowed]
 		use.ran, use.delayed = use.ran+ran, use.delayed+delayed
+		if runnable {
+			use.runnable++
+		}
 		c[allowed] = use
 	}
 }
 
+func (c coreUse) delayed() (all time.Duration) {
+	for _, use := range c {
+		all += use.delayed
+	}
+	return all
+}
+
 // delayedByOthers leaves out the waits for cores that the sandbox itself had, as when it pins two threads to one.
-// For the processes that were not seen, it scales a wait up to as much as likely.
-func (c coreUse) delayedByOthers(elapsed, unseen time.Duration, scale float64, likely time.Duration) (delayed time.Duration) {
+// The uncounted ones go to the threads that are runnable.
+func (c coreUse) delayedByOthers(elapsed, unseen, uncounted time.Duration) (delayed time.Duration) {
 	for allowed, use := range c {
 		others := time.Duration(allowed.Count())*elapsed - unseen
 		for overlapping, theirs := range c {
@@ -100,8 +129,9 @@ func (c coreUse) delayedByOthers(elapsed, unseen time.Duration, scale float64, l
 				}
 			}
 		}
-		scaled := time.Duration(max(min(float64(use.delayed)*scale, float64(likely-delayed)), 0))
-		delayed += max(min(max(use.delayed, scaled), others), 0)
+		share := min(uncounted, time.Duration(use.runnable)*elapsed)
+		uncounted -= share
+		delayed += max(min(use.delayed+share, others), 0)
 	}
 	return delayed
 }

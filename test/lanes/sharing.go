@@ -40,7 +40,7 @@ var needQuietMachine = anyOf(`^test/cost::TestCounts$`)
 // needOwnCores matches the tests that use too little CPU for the record to show that they cannot share.
 var needOwnCores = anyOf(
 	// These overload their host, or measure who gets its cores.
-	`/test_(overload|floods|sharing|full_host|shared_machine)\.py`, `starved`,
+	`/test_(overload|floods|sharing|full_host|shared_machine)\.py`, `starved`, `::TestShortProgramsAreExcusedTheirWaitsForCores$`,
 	// These compare clocks, or want a timeout to be scored, which a stall of a second would excuse.
 	`/test_(clocks_and_proc_mem|interrupted|hung_gateway)\.py`, `::test_\w*(is|are)_scored`, `arrives_late`, `test_steered_by_a_rollout`,
 	`::test_a_background_job_that_lost_time_is_reported$`,
