@@ -12,7 +12,9 @@
 //     landed. Commits use the incarnation's context, never a caller's, so each
 //     has a definite outcome; one that has none ends the incarnation.
 //
-// Lock order: boxes, in order of id; then Host.mu, or the governor's.
+// Lock order: boxes, in order of id; then Host.mu, or the governor's. A pause takes alone, pausing, boxes, Runtime.Alone,
+// its group's window, saving, AdmitPause and the sandbox's gate, in that order. A capture that waits for its programs leaves
+// those from the window on but for the gate, and takes saving and AdmitPause again under it: nobody who has those needs that gate.
 package host
 
 import (

@@ -13,6 +13,7 @@ import (
 	"github.com/forkyard/forkyard/internal/host/policy"
 	"github.com/forkyard/forkyard/internal/host/warden"
 	"github.com/forkyard/forkyard/internal/ledger"
+	"github.com/forkyard/forkyard/internal/sandbox/budget"
 	"github.com/forkyard/forkyard/internal/store/snapshot"
 	"github.com/forkyard/forkyard/internal/wire/phase"
 )
@@ -335,14 +336,11 @@ func (h *Host) Park(ctx context.Context, req *api.HostBatch) (*api.HostOutcomes,
 			if err := h.ensureLocked(ctx, b); err != nil {
 				return err
 			}
-			if err := take(ctx, h.saving); err != nil {
-				return err
-			}
-			defer func() { <-h.saving }()
+			park := b.live.Load().Park
 			if req.Offload {
-				return b.live.Load().OffloadNow(ctx)
+				park = b.live.Load().OffloadNow
 			}
-			return b.live.Load().Park(ctx)
+			return budget.InTurn(ctx, func() (func(), error) { return func() { <-h.saving }, take(ctx, h.saving) }, nil, park)
 		})
 		for i, b := range boxes {
 			if in := b.live.Load(); in != nil && !req.Offload {

@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/forkyard/forkyard/api"
@@ -13,6 +14,7 @@ import (
 	"github.com/forkyard/forkyard/internal/ledger"
 	"github.com/forkyard/forkyard/internal/panics"
 	"github.com/forkyard/forkyard/internal/sandbox"
+	"github.com/forkyard/forkyard/internal/sandbox/budget"
 	"github.com/forkyard/forkyard/internal/sandbox/stall"
 	"github.com/forkyard/forkyard/internal/store/pack"
 )
@@ -45,8 +47,10 @@ type pause struct {
 	alone bool
 	// carriesOut says that it is for holds that have been accepted. It leaves alone the sandboxes that no longer have one.
 	carriesOut bool
-	// awaitsStore is told of a group that has only so many bytes left to wait for.
+	// awaitsStore is told of a group that has only so many bytes left to wait for, or its own sandboxes' programs.
 	awaitsStore func(bytes int64)
+	// awaitsProgram, if set, is told of a capture that has left its turn to wait for its sandbox's programs.
+	awaitsProgram func()
 	// lives has the times to live whose end it is for, if any.
 	lives map[string]*api.Life
 }
@@ -142,6 +146,8 @@ type stopped struct {
 	// saved is set once the capture has been added to the upload.
 	saved save.Saved
 	err   error
+	// busy is set until it has been added, has failed, or has had to wait for its programs.
+	busy atomic.Bool
 }
 
 // pauseLocked saves boxes through one upload. Each is committed as soon as its own packs are
@@ -176,27 +182,40 @@ func (h *Host) pauseLocked(ctx context.Context, boxes []*box, how pause) ([]*api
 		h.unstored.Release(smallGroup)
 		return true
 	})
-	saves := map[*box]*stopped{}
+	saves, waiting := map[*box]*stopped{}, make(chan struct{}, len(boxes))
 	added, writing := make(chan *stopped), newWindow(func() bool { return up.IsQuick() && h.scratch.HasRoomToStage() })
 	for _, b := range boxes {
 		if b.record == nil || !b.record.PausedBy(how.key) { // else it has been resumed since
 			s := &stopped{box: b}
 			saves[b] = s
+			s.busy.Store(true)
+			how := how
+			how.awaitsProgram = func() {
+				if s.busy.Swap(false) {
+					waiting <- struct{}{}
+				}
+			}
 			go func() {
 				s.err = panics.Catch(func() error { return h.stopAndAddLocked(ctx, s, up, writing, how) })
+				s.busy.Store(false)
 				added <- s
 			}()
 		}
 	}
 	var pending []*stopped
 	var lastAdded time.Time // zero if none has been since the last cut
-	for left, cut := len(saves), false; left > 0; {
+	for left, cut, stubborn := len(saves), false, false; left > 0; {
 		select {
 		case s := <-added:
 			pending = append(pending, s)
 			left--
 			lastAdded = time.Now()
+		case <-waiting:
+			stubborn = true
 		case <-time.After(commitInterval):
+		}
+		if stubborn && !slices.ContainsFunc(boxes, func(b *box) bool { return saves[b] != nil && saves[b].busy.Load() }) {
+			how.awaitsStore(up.Unstored())
 		}
 		_ = up.Move(ctx, addedOf(pending)...) // the flush meets any failure again
 		if !lastAdded.IsZero() && time.Since(lastAdded) >= slowCapture {
@@ -289,7 +308,13 @@ func (h *Host) stopAndAddLocked(ctx context.Context, s *stopped, up *save.Upload
 	if err != nil {
 		return err
 	}
-	giveWay := time.AfterFunc(slowCapture, leave)
+	giveWay, tellGroup := time.AfterFunc(slowCapture, leave), how.awaitsProgram
+	how.awaitsProgram = func() {
+		if giveWay.Stop() {
+			giveWay.Reset(0)
+		}
+		tellGroup()
+	}
 	s.capture, err = h.stop(ctx, in, how, in.Stop)
 	if !giveWay.Stop() {
 		if err != nil {
@@ -309,19 +334,26 @@ func (h *Host) stopAndAddLocked(ctx context.Context, s *stopped, up *save.Upload
 
 // stop runs capture, which is one of in's ways of stopping, when the host has room for that.
 func (h *Host) stop(ctx context.Context, in *instance, how pause, capture func(context.Context) (*sandbox.Capture, error)) (*sandbox.Capture, error) {
-	if err := take(ctx, h.saving); err != nil {
-		return nil, err
+	takeTurn := func() (func(), error) {
+		if err := take(ctx, h.saving); err != nil {
+			return nil, err
+		}
+		done, err := h.governor.AdmitPause(ctx, in.CaptureBytes(), how.alone)
+		if err != nil {
+			<-h.saving
+			return nil, err
+		}
+		return func() { done(); <-h.saving }, nil
 	}
-	defer func() { <-h.saving }()
-	done, err := h.governor.AdmitPause(ctx, in.CaptureBytes(), how.alone)
-	if err != nil {
-		return nil, err
-	}
-	defer done()
-	began := time.Now().Add(-2 * stall.Interval) // a Status is that old at most
-	c, err := capture(ctx)
+	var began time.Time
+	var c *sandbox.Capture
+	err := budget.InTurn(ctx, takeTurn, how.awaitsProgram, func(ctx context.Context) (err error) {
+		began = time.Now().Add(-2 * stall.Interval) // a Status is that old at most
+		c, err = capture(ctx)
+		return err
+	})
 	switch refused := api.KindOf(err) == api.Refused; {
-	case err == nil || ctx.Err() != nil || refused && (!how.alone || h.governor.DiskIsShort(in.CaptureBytes())):
+	case err == nil || began.IsZero() || ctx.Err() != nil || refused && (!how.alone || h.governor.DiskIsShort(in.CaptureBytes())):
 		return c, err
 	case !refused && h.troubledSince(began):
 		return nil, api.Errorf(api.Unavailable, "it was not captured while etcd or the store was away: %v", err)

@@ -168,7 +168,7 @@ func asked(_ *process.UncapturableError, waited, ran time.Duration) bool {
 	return waited < transientPatience || ran < transientPatience/2 && waited < exitPatience
 }
 
-// outlast repeats a capture that meets state which passes by itself.
+// outlast repeats a capture that meets state which passes by itself. It keeps its turn only for the first few tries.
 func outlast(ctx context.Context, again patience, attempt func() (*Capture, error)) (*Capture, error) {
 	began, ran := time.Now(), time.Duration(0)
 	for delay := time.Millisecond; ; delay = min(2*delay, 100*time.Millisecond) {
@@ -177,10 +177,16 @@ func outlast(ctx context.Context, again patience, attempt func() (*Capture, erro
 		if !refused || !passing.Transient || !again(passing, time.Since(began), ran) {
 			return c, err
 		}
+		if ran > parkPatience/10 {
+			budget.LeaveTurn(ctx)
+		}
 		select {
 		case <-time.After(delay):
 			ran += delay
 		case <-ctx.Done():
+			return nil, err
+		}
+		if err := budget.RetakeTurn(ctx); err != nil {
 			return nil, err
 		}
 	}

@@ -62,6 +62,11 @@ func (cs *captures) freeze(ctx context.Context, r *run, sink pack.Sink, askedIdl
 	}
 	s.services.StopSockets()
 	f.at.clocks, f.checkKills = s.clock.read(), cs.watchFrozen(r)
+	// It has left its turn if it had to wait for the child of a vfork.
+	if err := budget.RetakeTurn(ctx); err != nil {
+		f.thaw()
+		return nil, err
+	}
 	// A command that has ended must be in the table as such: no process is left to say so.
 	if err := r.jail.Sync(ctx); err != nil {
 		f.thaw()

@@ -8,6 +8,7 @@ import (
 	"strconv"
 	"time"
 
+	"github.com/forkyard/forkyard/internal/sandbox/budget"
 	"github.com/forkyard/forkyard/internal/sandbox/tracee"
 	"golang.org/x/sys/unix"
 )
@@ -222,6 +223,9 @@ func (st *stopper) await(ctx context.Context, threads []*thread) error {
 		}
 		if st.stoppingAll && round%patience == patience/2 {
 			st.interruptLockHolders()
+		}
+		if st.stoppingAll && round > patience && round%patience == 0 && st.waitsForChild(slow.TID) {
+			budget.LeaveTurn(ctx)
 		}
 		if st.stoppingAll {
 			discards.look(threads)
