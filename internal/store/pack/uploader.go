@@ -2,15 +2,12 @@ package pack
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"maps"
 	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
-
-	"golang.org/x/sync/errgroup"
 
 	"github.com/forkyard/forkyard/internal/store/blob"
 	"github.com/forkyard/forkyard/internal/store/chunk"
@@ -58,8 +55,8 @@ type Uploader struct {
 	// unstored has the packs that were sealed and are not in the store yet.
 	unstored map[ID][]byte
 	stored   map[ID]bool
-	// latest is the last pack to have been stored, at latestAt.
-	latest   ID
+	// inOrder has the same packs in the order in which they were stored, the last at latestAt.
+	inOrder  []ID
 	latestAt time.Time
 	// late has the packs that were passed over, and racing those whose puts go on, oldest first.
 	late      map[ID]bool
@@ -198,13 +195,13 @@ func (u *Uploader) put(id ID, data []byte) chan struct{} {
 			return
 		}
 		u.quick.Store(time.Since(began) <= quickPut*time.Duration(max(len(data), Size))/Size)
-		if err := u.checkLatest(ctx); err != nil {
+		if err := u.checkLatest(ctx, id); err != nil {
 			fail(err)
 			return
 		}
 		u.mu.Lock()
 		delete(u.unstored, id)
-		u.stored[id], u.latest, u.latestAt = true, id, time.Now()
+		u.stored[id], u.inOrder, u.latestAt = true, append(u.inOrder, id), time.Now()
 		u.mu.Unlock()
 		if pool := u.poolFor(cap(data)); pool != nil {
 			kept.Wait()
@@ -212,41 +209,6 @@ func (u *Uploader) put(id ID, data []byte) chan struct{} {
 		}
 	}()
 	return done
-}
-
-// checkLatest fails if the store has been silent, and has come back without the pack that it took last.
-func (u *Uploader) checkLatest(ctx context.Context) error {
-	u.mu.Lock()
-	id, at := u.latest, u.latestAt
-	u.mu.Unlock()
-	if at.IsZero() || time.Since(at) < shortestRestore {
-		return nil
-	}
-	return u.lookFor(ctx, id)
-}
-
-// ErrLost means that the store no longer has a pack that it had taken. The upload is then of no use.
-var ErrLost = errors.New("the store has lost part of an upload, as if it was put back from a backup")
-
-func (u *Uploader) lookFor(ctx context.Context, id ID) error {
-	_, err := u.store.Get(ctx, id.String(), 0, 1)
-	if errors.Is(err, blob.ErrNotFound) { // which would say that something saved is damaged
-		return fmt.Errorf("%w: %v", ErrLost, id)
-	}
-	return err
-}
-
-// Verify asks the store for every pack that it has taken. It fails with ErrLost.
-func (u *Uploader) Verify(ctx context.Context) error {
-	u.mu.Lock()
-	stored := maps.Clone(u.stored)
-	u.mu.Unlock()
-	all, ctx := errgroup.WithContext(ctx)
-	all.SetLimit(4 * maxPuts)
-	for id := range stored {
-		all.Go(func() error { return u.lookFor(ctx, id) })
-	}
-	return all.Wait()
 }
 
 // Retry makes an uploader that has failed usable again. It keeps the packs that are stored, and puts the others anew.
