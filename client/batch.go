@@ -45,6 +45,8 @@ type Batch struct {
 	Progress func(outcome *api.Outcome, done, total int)
 	// found, if set, hears of each sandbox that a drain has begun on.
 	found func(id string)
+	// pauses says that no sandbox with the labels may be left running.
+	pauses bool
 	// generations is as in api.BatchRequest.
 	generations map[string]uint64
 }
@@ -76,12 +78,14 @@ func (e *BatchError) Unwrap() error { return e.Failed[0].Failure.Err() }
 // Pause saves sandboxes and takes them off their hosts. Like the other batches
 // it returns every final outcome, and a *BatchError if some are failures.
 func (c *Client) Pause(ctx context.Context, b Batch) ([]*api.Outcome, error) {
+	b.pauses = true
 	return c.batch(ctx, c.Yard.Pause, b.telling((*Sandbox).paused))
 }
 
 // Hold begins a Pause with Batch.Hold, and returns once the hosts have taken that on, which does not wait for any save.
 // They finish it with no caller, unless Resume calls it off. Pause then follows the saves, and returns once all are acknowledged.
 func (c *Client) Hold(ctx context.Context, b Batch) ([]*api.Outcome, error) {
+	b.pauses = true
 	return c.batch(ctx, c.Yard.Hold, b)
 }
 
@@ -181,7 +185,7 @@ func (c *Client) follow(ctx context.Context, method batchMethod, b Batch) ([]*ap
 		req.Ids = append(req.Ids, s.ID)
 	}
 	var outcomes, failed []*api.Outcome
-	final, total := map[string]bool{}, 0
+	final, open, total := map[string]bool{}, map[string]bool{}, 0
 	due, whole := time.Now().Add(b.Deadline), ctx
 	if b.Deadline != 0 {
 		var cancel context.CancelFunc
@@ -210,7 +214,7 @@ func (c *Client) follow(ctx context.Context, method batchMethod, b Batch) ([]*ap
 			}
 			for _, o := range p.Outcomes {
 				if kind := o.Failure.GetKind(); !p.OutOfTime && (kind == api.Unavailable || kind == api.Moved) {
-					undecided.Failed = append(undecided.Failed, o)
+					undecided.Failed, open[o.Id] = append(undecided.Failed, o), true
 				} else if !final[o.Id] && (kind != api.NotFound || len(b.Labels) == 0) { // labels name only what exists
 					progressed()
 					final[o.Id], outcomes = true, append(outcomes, o)
@@ -225,6 +229,14 @@ func (c *Client) follow(ctx context.Context, method batchMethod, b Batch) ([]*ap
 			return nil
 		})
 		c.pool.wallet.offer(stream.ResponseTrailer().Get(api.TicketHeader))
+		maps.DeleteFunc(open, func(id string, _ bool) bool { return final[id] })
+		if err == nil && len(undecided.Failed) == 0 && len(open) > 0 && b.pauses && len(b.Labels) > 0 {
+			// They may have been recovered, and the key's selection does not have the sandboxes that took their places.
+			clear(open)
+			req = proto.CloneOf(req)
+			req.Key, req.Ids, req.Labels = NewKey(), nil, b.Labels
+			return api.Errorf(api.Unavailable, "sandboxes with these labels have been replaced during the pause")
+		}
 		if err != nil || len(undecided.Failed) == 0 {
 			return err
 		}

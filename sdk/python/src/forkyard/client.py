@@ -479,6 +479,7 @@ class AsyncClient(Uncopied):
         failures: dict[str, ForkyardError] = {}
         attempts, total, began = self._transport.attempts(), 0, now()
         due, out_of_time = time.monotonic() + (deadline or math.inf), False
+        vanished = False
         while any(chosen.values()):
             if deadline:
                 request["deadline"] = duration(max(due - time.monotonic(), 0.001))
@@ -495,6 +496,7 @@ class AsyncClient(Uncopied):
                                     failures[id] = _wire.failure(outcome["failure"])
                                     if labels and isinstance(failures[id], NotFound):  # labels name only what exists
                                         del failures[id]
+                                        vanished = method in ("Pause", "Hold")
                                 continue
                             if id not in done:
                                 attempts.progressed()
@@ -520,6 +522,9 @@ class AsyncClient(Uncopied):
             # The stream was whole, so only the undecided need be asked about again.
             undecided = {id: error for id, error in failures.items() if isinstance(error, Unavailable)}
             chosen = {"ids": list(undecided)}
+            if labels and vanished and not undecided:
+                # It may have been recovered, and the key's selection does not have the sandbox that took its place.
+                chosen, request["key"], vanished = {"labels": dict(labels)}, new_key(), False
             try:
                 if out_of_time or (
                     undecided and not await _rested(attempts.failed(next(iter(undecided.values()))), due)
