@@ -12,7 +12,7 @@
 //     landed. Commits use the incarnation's context, never a caller's, so each
 //     has a definite outcome; one that has none ends the incarnation.
 //
-// Lock order: boxes, in order of id; then Host.mu, or the governor's. A pause takes alone, pausing, boxes, Runtime.Alone,
+// Lock order: boxes, in order of id; then Host.mu, or the governor's. A pause takes alone, inOrder, pausing, boxes, Runtime.Alone,
 // its group's window, saving, AdmitPause and the sandbox's gate, in that order. A capture that waits for its programs leaves
 // those from the window on but for the gate, and takes saving and AdmitPause again under it: nobody who has those needs that gate.
 package host
@@ -100,6 +100,8 @@ type Host struct {
 	fetching chan struct{}
 	// alone is held to pause a sandbox for which there was no room beside others.
 	alone chan struct{}
+	// inOrder is held by the group of a pause with a deadline that has a slow store to itself.
+	inOrder chan struct{}
 	// toPause counts the groups that wait for a turn at pausing.
 	toPause atomic.Int32
 	// unstored bounds the bytes of the groups that have given up their turn at pausing, and wait for the store.
@@ -167,6 +169,7 @@ func run(ctx context.Context, config Config, given Given, open func(*Host) error
 		working: make(chan struct{}, 8+2*given.Cores),
 		saving:  make(chan struct{}, 2+given.Cores),
 		pausing: make(chan struct{}, 3+given.Cores/8),
+		inOrder: make(chan struct{}, 1),
 		alone:   make(chan struct{}, 1), fetching: make(chan struct{}, fetchesAtOnce), succeeded: make(chan struct{}),
 	}
 	h.stuck, h.loading = make(stuckStarts, stuckShare*cap(h.working)), make(chan struct{}, loadingAtOnce)

@@ -51,6 +51,10 @@ type pause struct {
 	awaitsStore func(bytes int64)
 	// awaitsProgram, if set, is told of a capture that has left its turn to wait for its sandbox's programs.
 	awaitsProgram func()
+	// inOrder says that there is a deadline, by which a slow store should have taken whole families.
+	inOrder bool
+	// letNextBegin is told once a group no longer needs the store to itself. It may be told again.
+	letNextBegin func()
 	// lives has the times to live whose end it is for, if any.
 	lives map[string]*api.Life
 }
@@ -106,13 +110,16 @@ func (h *Host) pauseGroups(ctx context.Context, ids []string, how pause) (outcom
 	var mu sync.Mutex
 	var all sync.WaitGroup
 	for _, ids := range ledger.ByFamily(ids, pauseGroup) {
+		how := how
+		how.letNextBegin = awaitEarlierGroups(ctx, h, ids, how)
 		all.Go(func() {
+			defer how.letNextBegin()
 			var group []*api.Outcome
 			h.toPause.Add(1)
 			err := take(ctx, h.pausing)
 			h.toPause.Add(-1)
 			if err == nil {
-				how, leave := how, func() { <-h.pausing }
+				leave := func() { <-h.pausing }
 				defer func() { leave() }()
 				how.awaitsStore = func(bytes int64) {
 					if bytes = max(bytes, pack.Size); h.unstored.TryAcquire(bytes) {
@@ -120,7 +127,9 @@ func (h *Host) pauseGroups(ctx context.Context, ids []string, how pause) (outcom
 						leave = func() { h.unstored.Release(bytes) }
 					}
 				}
+				lockedElsewhere := time.AfterFunc(commitInterval, how.letNextBegin)
 				err = h.withBoxes(ctx, ids, func(boxes []*box) (err error) {
+					lockedElsewhere.Stop()
 					group, err = h.pauseLocked(ctx, boxes, how)
 					return err
 				})
@@ -147,7 +156,8 @@ type stopped struct {
 	saved save.Saved
 	err   error
 	// busy is set until it has been added, has failed, or has had to wait for its programs.
-	busy atomic.Bool
+	busy  atomic.Bool
+	place place
 }
 
 // pauseLocked saves boxes through one upload. Each is committed as soon as its own packs are
@@ -186,7 +196,7 @@ func (h *Host) pauseLocked(ctx context.Context, boxes []*box, how pause) ([]*api
 	added, writing := make(chan *stopped), newWindow(func() bool { return up.IsQuick() && h.scratch.HasRoomToStage() })
 	for _, b := range boxes {
 		if b.record == nil || !b.record.PausedBy(how.key) { // else it has been resumed since
-			s := &stopped{box: b}
+			s := &stopped{box: b, place: writing.queue()}
 			saves[b] = s
 			s.busy.Store(true)
 			how := how
@@ -202,6 +212,9 @@ func (h *Host) pauseLocked(ctx context.Context, boxes []*box, how pause) ([]*api
 			}()
 		}
 	}
+	watching, stopWatching := context.WithCancel(ctx)
+	defer stopWatching()
+	var draining sync.Once
 	var pending []*stopped
 	var lastAdded time.Time // zero if none has been since the last cut
 	for left, cut, stubborn := len(saves), false, false; left > 0; {
@@ -213,8 +226,17 @@ func (h *Host) pauseLocked(ctx context.Context, boxes []*box, how pause) ([]*api
 		case <-waiting:
 			stubborn = true
 		case <-time.After(commitInterval):
+			if up.Unstored() == 0 { // its captures are slower than the store
+				how.letNextBegin()
+			}
 		}
-		if stubborn && !slices.ContainsFunc(boxes, func(b *box) bool { return saves[b] != nil && saves[b].busy.Load() }) {
+		busy := slices.ContainsFunc(boxes, func(b *box) bool { return saves[b] != nil && saves[b].busy.Load() })
+		if up.IsQuick() {
+			how.letNextBegin()
+		} else if !busy && how.inOrder {
+			draining.Do(func() { go whenNearlyStored(watching, up, how.letNextBegin) })
+		}
+		if stubborn && !busy {
 			how.awaitsStore(up.Unstored())
 		}
 		_ = up.Move(ctx, addedOf(pending)...) // the flush meets any failure again
@@ -237,7 +259,7 @@ func (h *Host) pauseLocked(ctx context.Context, boxes []*box, how pause) ([]*api
 
 	var unsaved []string
 	for _, s := range pending {
-		if s.err = cmp.Or(s.err, flushErr); s.capture != nil {
+		if s.err = cmp.Or(s.err, flushErr, errNotStored); s.capture != nil {
 			unsaved = append(unsaved, s.box.id)
 			h.runOnLocked(s)
 		}
@@ -257,6 +279,9 @@ func (h *Host) pauseLocked(ctx context.Context, boxes []*box, how pause) ([]*api
 	}
 	return outcomes, nil
 }
+
+// A pack that was stored by the flush can have been passed over since, for a slow read.
+var errNotStored = api.Errorf(api.Unavailable, "the store has not confirmed all of its packs")
 
 // runOnLocked undoes the stop of a sandbox whose pause has failed.
 func (h *Host) runOnLocked(s *stopped) {
@@ -282,6 +307,7 @@ func addedOf(saves []*stopped) (added []*save.Saved) {
 // stopAndAddLocked captures a sandbox and adds it to up, when writing has room for it. A capture that had to wait
 // would be written to the disk meanwhile, and read back.
 func (h *Host) stopAndAddLocked(ctx context.Context, s *stopped, up *save.Upload, writing *window, how pause) (err error) {
+	defer s.place.pass()
 	b := s.box
 	if in := b.live.Load(); in != nil && in.Err() != nil {
 		h.failLocked(b, in.Err())
@@ -304,7 +330,9 @@ func (h *Host) stopAndAddLocked(ctx context.Context, s *stopped, up *save.Upload
 		return err
 	}
 	bytes := in.CaptureBytes() + in.WakeBytes()
+	<-s.place.reached
 	leave, err := writing.enter(ctx, bytes)
+	s.place.pass()
 	if err != nil {
 		return err
 	}

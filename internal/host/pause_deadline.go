@@ -9,7 +9,9 @@ import (
 	"time"
 
 	"github.com/forkyard/forkyard/api"
+	"github.com/forkyard/forkyard/internal/host/save"
 	"github.com/forkyard/forkyard/internal/ledger"
+	"github.com/forkyard/forkyard/internal/store/pack"
 )
 
 // smallPause is the size below which all sandboxes count as alike.
@@ -22,6 +24,7 @@ func (h *Host) pauseInTime(ctx context.Context, req *api.HostBatch, how pause) [
 		return h.pauseAll(ctx, req.Ids, how)
 	}
 	defer h.attend(req.Ids)()
+	how.inOrder = true
 	families, bytes := map[string][]string{}, map[string]uint64{}
 	for _, id := range req.Ids {
 		family := ledger.Family(id)
@@ -49,4 +52,29 @@ func (h *Host) pauseInTime(ctx context.Context, req *api.HostBatch, how pause) [
 	}
 	all.Wait()
 	return slices.Concat(outcomes...)
+}
+
+// whenNearlyStored calls then once up has only enough on its way to keep the store busy until the next group has some.
+func whenNearlyStored(ctx context.Context, up *save.Upload, then func()) {
+	for !up.IsQuick() && up.Unstored() > 2*pack.Size {
+		if !sleep(ctx, commitInterval/20) {
+			return
+		}
+	}
+	then()
+}
+
+// awaitEarlierGroups gives a slow store's bandwidth to one group after another, if there is a deadline. Side by side they would
+// all be half saved by then. A small group needs no turn. It returns how to end the turn.
+func awaitEarlierGroups(ctx context.Context, h *Host, ids []string, how pause) (letNextBegin func()) {
+	var bytes uint64
+	for i := 0; how.inOrder && i < len(ids); i++ {
+		if in := h.running(ids[i]); in != nil {
+			bytes += in.CaptureBytes() + in.WakeBytes()
+		}
+	}
+	if bytes < smallGroup || take(ctx, h.inOrder) != nil { // the group meets that error again
+		return func() {}
+	}
+	return sync.OnceFunc(func() { <-h.inOrder })
 }

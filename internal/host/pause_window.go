@@ -2,6 +2,7 @@ package host
 
 import (
 	"context"
+	"sync"
 
 	"golang.org/x/sync/semaphore"
 )
@@ -17,10 +18,33 @@ type window struct {
 	// first is held by the next to enter, so that it is weighed only when its turn has come.
 	first chan struct{}
 	room  *semaphore.Weighted
+	// last is closed once all that have queued have passed.
+	last chan struct{}
+}
+
+// A place is in the order of ids, so that a family is whole before the next begins.
+type place struct {
+	reached <-chan struct{}
+	// pass may be called again, and before the place is reached.
+	pass func()
+}
+
+// queue is for one goroutine.
+func (w *window) queue() place {
+	reached, passed := w.last, make(chan struct{})
+	w.last = passed
+	return place{reached, sync.OnceFunc(func() {
+		go func() {
+			<-reached
+			close(passed)
+		}()
+	})}
 }
 
 func newWindow(keepsUp func() bool) *window {
-	return &window{keepsUp: keepsUp, first: make(chan struct{}, 1), room: semaphore.NewWeighted(writingBytes)}
+	w := &window{keepsUp: keepsUp, first: make(chan struct{}, 1), room: semaphore.NewWeighted(writingBytes), last: make(chan struct{})}
+	close(w.last)
+	return w
 }
 
 func (w *window) enter(ctx context.Context, bytes uint64) (leave func(), err error) {

@@ -10,7 +10,7 @@ import pytest
 from forkyard import Client, NotFound
 
 from .bad_store import Endpoint, url
-from .rig import answer, background, begin, control, expect, until
+from .rig import answer, background, begin, control, expect, outcome, stopped, until
 
 JOB = {"run": "job"}
 #: It cannot be captured until /go exists.
@@ -120,3 +120,42 @@ def test_nothing_expires_in_a_lapsed_run_that_waits_for_its_pause(cluster, takes
         until(lambda: not states(yard, run.labels), "it to expire once its trainer is back")
     with pytest.raises(NotFound):
         boxes["second"].info()
+
+
+def test_a_pause_by_label_takes_in_a_sandbox_that_is_recovered_meanwhile(cluster):
+    """LEA-7. The recovery comes after the pause's last listing, while that waits for the dead host's lease."""
+    yard = cluster.start("--host-lease", "10s", hosts=2)
+    hit = yard.create("base", labels=JOB, host="host0")
+    yard.create("base", labels=JOB, host="host1")
+    with stopped(cluster.part("host0", "daemon")), stopped(cluster.pid("host0")), Client() as trainer:
+        pausing = background(outcome, trainer.pause, labels=JOB, hold=True)
+        until(lambda: yard.status(quick=True).hosts[0].state == "dead", "host0 to be suspected", every=0.1)
+        time.sleep(1)
+        hit.recover()
+        if not pausing.result().startswith("SandboxLost"):
+            expect("after the pause", states(yard, JOB), [("paused", True)] * 2)
+
+
+def test_a_pause_with_a_deadline_saves_one_family_after_another(cluster, monkeypatch):
+    """LEA-9. Each family is a group of its own, and all packs share a link of 8 MiB/s."""
+    link, store, sent = threading.Lock(), Objects.__setitem__, []
+
+    def store_slowly(self, name, data):
+        for _ in range(len(data) >> 18):
+            with link:
+                time.sleep(1 / 32)
+                sent.append(time.time())
+            time.sleep(0.001)  # for the others to get the link
+        store(self, name, data)
+
+    yard = cluster.start("--store", url(Endpoint(Objects())), memory="3GiB")
+    with yard.create("base") as parent:
+        task = parent.snapshot()
+    for family in "abc":
+        for box in task.fork(17, labels=JOB | {"family": family}, queue=120):
+            box.exec("head -c 2M /dev/urandom >/work")
+    monkeypatch.setattr(Objects, "__setitem__", store_slowly)
+    yard.pause(labels=JOB, deadline=150)
+    whole = min(max(info.saved.at for info in yard.sandboxes(labels={"family": family})) for family in "abc")
+    share = sum(at < whole.timestamp() for at in sent) / len(sent)
+    expect(f"with {share:.0%} of all bytes sent, the first family was whole early", share < 0.6, True)

@@ -1,10 +1,12 @@
 """A sandbox that cannot be captured costs only itself."""
 
+import os
+import signal
 import time
 
 import pytest
 
-from .rig import background, begin, compile_c, control, expect, outcome
+from .rig import alive, background, begin, compile_c, control, expect, outcome, until
 
 BLOCKED_VFORK = '#include <unistd.h>\nint main() { if (!vfork()) { creat("/ready", 0); pause(); } }'
 
@@ -26,3 +28,14 @@ def test_sandboxes_that_cannot_be_captured_hold_up_no_other_pause(cluster, obsta
     neighbour.pause()
     expect("pauses that ended before the neighbour's", sum(refusal.done() for refusal in refusals), 0)
     control({refusal.result().partition(":")[0] for refusal in refusals}, {"Uncapturable"})
+
+
+@pytest.mark.known
+@pytest.mark.bug("LED-6", "after the shutdown: SandboxLost")
+def test_a_stopping_host_outlasts_state_that_cannot_be_captured_for_a_while(cluster):
+    yard = cluster.start(hosts=2)
+    box, host = yard.create("base", host="host0"), cluster.pid("host0")
+    begin(box, "traced_child(); open('/ready', 'w').close(); time.sleep(50)")
+    os.kill(host, signal.SIGTERM)
+    until(lambda: not alive(host), "the host to stop", 150, 0.1)
+    expect("after the shutdown", outcome(box.exec, "true"), "done")
