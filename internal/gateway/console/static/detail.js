@@ -65,9 +65,11 @@ $("detail").oncancel = () => void choose();
 function showActions(id, now) {
   const change = { LIVE: "Pause", PAUSED: "Resume" }[now];
   const named = (error) => Promise.reject(new Error(`${change} of ${id}: ${error.message}`));
+  // The second half of a double click would find the opposite button in the same place.
+  const act = async (event) => event.detail > 1 || batch(`Yard/${change}`, id).then(refreshDetail, named);
   update($("detail-actions"),
     button("Open a fork", () => openRollout(id), { id: "detail-fork", value: id }),
-    ...(change ? [button(change, () => batch(`Yard/${change}`, id).then(refreshDetail, named), { value: id })] : []),
+    ...(change ? [button(change, act, { value: id })] : []),
     button("Refresh", () => showDetail(id), { value: id }),
     button("Close", async () => (choose(), $("detail").close()), { id: "detail-close" }));
 }

@@ -2,9 +2,9 @@
 import { get, read, storeKey, storedKey } from "./api.js";
 import { refreshDetail, showDetail } from "./detail.js";
 import { plots } from "./plots.js";
-import { showReport } from "./report.js";
+import { clearReport, showReport } from "./report.js";
 import { openFork, openRollout } from "./terminal.js";
-import { $, button, bytes, count, dismiss, fill, make, moment, pairs, report, state, update } from "./view.js";
+import { $, attempt, button, bytes, count, dismiss, fill, make, moment, pairs, state, update } from "./view.js";
 
 const refreshEvery = 2000, shownHosts = 100;
 
@@ -50,6 +50,7 @@ async function search(text) {
   $("query").value = text;
   history.replaceState(null, "", `#${encodeURIComponent(text)}`);
   filter = parseQuery(text);
+  clearReport();
   await Promise.all(listings.map((listing) => ((listing.starts = [""]), listing.refresh())));
 }
 
@@ -145,11 +146,11 @@ $("login").onsubmit = (event) => {
 };
 $("search").onsubmit = (event) => {
   event.preventDefault();
-  search($("query").value).catch(report);
+  attempt("Search", search($("query").value));
 };
 $("report").onsubmit = (event) => {
   event.preventDefault();
-  showReport(filter.labels, $("by").value.trim()).catch(report);
+  attempt("Add up", Promise.all([search($("query").value), showReport(filter, $("by").value.trim())]));
 };
 // Unlike decodeURIComponent, this takes a stray percent sign as it is.
 $("query").value = new URLSearchParams(`q=${location.hash.slice(1).replace(/[&+]/g, encodeURIComponent)}`).get("q");

@@ -2,7 +2,7 @@
 import { call } from "./api.js";
 import { showDetail } from "./detail.js";
 import { ceiling, svg } from "./plots.js";
-import { $, button, bytes, count, duration, fill, make, pairs } from "./view.js";
+import { $, button, bytes, count, duration, fill, make, moment, pairs } from "./view.js";
 
 const width = 280, height = 110, left = 52, below = 18, above = 8;
 const seconds = (us) => Number(us ?? 0) / 1e6;
@@ -32,10 +32,25 @@ function bars(groups, [title, measure, format]) {
   return make("figure", {}, make("figcaption", {}, `${title}: ${format(values.reduce((sum, value) => sum + value))}`), plot);
 }
 
-export async function showReport(labels, by) {
-  const { total, groups = [], slowest = [], gaps = [] } = await call("Yard/GetReport", { labels, by });
+const usualNote = $("report-note").textContent;
+let cleared = 0;
+
+// clearReport also drops one that is on its way.
+export function clearReport() {
+  cleared++;
+  $("report-note").textContent = usualNote;
+  for (const part of ["report-gaps", "report-plots", "slowest"]) $(part).replaceChildren();
+}
+
+export async function showReport({ labels, prefix }, by) {
+  if (prefix) throw new Error(`A report takes only labels, such as run=${prefix}`);
+  const asked = cleared, isLatest = () => asked === cleared;
+  $("report-note").textContent = "adding up…";
+  const { total, groups = [], slowest = [], gaps = [] } = await call("Yard/GetReport", { labels, by })
+    .catch((error) => (isLatest() && clearReport(), Promise.reject(error)));
+  if (!isLatest()) return;
   const losses = causes.filter((cause) => lostTo(cause)(total) > 0).map((cause) => [`Lost, ${cause}`, lostTo(cause), duration]);
-  $("report-note").textContent = `of ${count(total.sandboxes)} sandboxes ${pairs(labels)}`;
+  $("report-note").textContent = `of ${count(total.sandboxes)} sandboxes ${pairs(labels)}, at ${moment(new Date())}`;
   $("report-gaps").replaceChildren(...gaps.map((gap) => make("div", {}, gap)));
   $("report-plots").replaceChildren(...(groups.length ? [...measures, ...losses] : []).map((measure) => bars(groups, measure)));
   fill("slowest", ["slowest", by, "in commands", "lost", "voided as"], slowest.map(({ sandbox, value, account }) => [

@@ -4,7 +4,7 @@ import { choose } from "./view.js";
 
 const cols = 100, rows = 30, kept = 2000;
 const keys = {
-  Enter: "\r", Backspace: "\x7f", Tab: "\t", Delete: "\x1b[3~", Home: "\x1b[H", End: "\x1b[F",
+  Enter: "\r", Backspace: "\x7f", Tab: "\t", Escape: "\x1b", Delete: "\x1b[3~", Home: "\x1b[H", End: "\x1b[F",
   ArrowUp: "\x1b[A", ArrowDown: "\x1b[B", ArrowRight: "\x1b[C", ArrowLeft: "\x1b[D",
 };
 
@@ -47,23 +47,26 @@ const apart = (labels = {}) => ({ ...Object.fromEntries(Object.keys(labels).map(
 // The time to live covers a closed tab.
 const ttl = "3600s";
 
+// leftBehind makes an error that stays true when a later terminal closes well.
+const leftBehind = (what, error) => Object.assign(new Error(`${what}: ${error.message}`), { lasting: true });
+
 // openRollout forks a sandbox. One that is paused or lost stays so: the fork is of its last acknowledged state.
 export async function openRollout(sandbox) {
   const isChosen = choose();
   const { state, labels } = await read("Yard/GetSandbox", { id: sandbox });
   const snapshot = await call("Yard/TakeSnapshot", { target: { sandbox }, ttl, labels: apart(labels), lastSaved: state !== "LIVE" });
   const errors = [];
-  await openFork(snapshot, sandbox, isChosen).catch((error) => errors.push(error.message));
+  await openFork(snapshot, sandbox, isChosen).catch((error) => errors.push(error));
   await call("Yard/DeleteSnapshot", { id: snapshot.id, key: newKey() })
-    .catch((error) => errors.push(`The snapshot ${snapshot.id} could not be deleted: ${error.message}`));
-  if (errors.length) throw new Error(errors.join(". "));
+    .catch((error) => errors.push(leftBehind(`The snapshot ${snapshot.id} could not be deleted`, error)));
+  if (errors.length) throw Object.assign(new Error(errors.map((error) => error.message).join(". ")), { lasting: errors.some((error) => error.lasting) });
 }
 
 // openFork forks a snapshot, and destroys the fork when the dialog closes, or if something else has been chosen meanwhile.
 export async function openFork(snapshot, original = snapshot.id, isChosen = choose()) {
   const [{ id }] = (await call("Yard/Fork", { snapshot: snapshot.id, ttl, labels: apart(snapshot.labels) })).sandboxes;
   if (isChosen()) await new Promise((closed) => showTerminal({ sandbox: id }, original, closed));
-  await batch("Yard/Destroy", id).catch((error) => Promise.reject(new Error(`The fork ${id} could not be destroyed: ${error.message}`)));
+  await batch("Yard/Destroy", id).catch((error) => Promise.reject(leftBehind(`The fork ${id} could not be destroyed`, error)));
 }
 
 async function showTerminal(target, original, onClose) {
@@ -79,13 +82,15 @@ async function showTerminal(target, original, onClose) {
   };
   element.onpaste = (event) => type(event.clipboardData.getData("text"));
   element.onkeydown = (event) => {
+    if (event.ctrlKey && event.shiftKey && event.key.toUpperCase() === "C") return event.preventDefault(), document.execCommand("copy");
     const text = event.key.length === 1 ? event.key : keys[event.key];
-    if (!text || !command || event.metaKey || (event.ctrlKey && event.key === "v")) return;
+    if (!text || !command || event.metaKey || (event.ctrlKey && event.key.toUpperCase() === "V")) return;
     event.preventDefault();
     type(event.ctrlKey ? String.fromCharCode(text.charCodeAt(0) & 31) : text);
   };
   document.getElementById("shell-title").textContent = `${target.sandbox}, a fork of ${original}`;
   document.getElementById("shell-close").onclick = () => dialog.close();
+  dialog.oncancel = (event) => event.preventDefault(); // only its button destroys the fork
   dialog.onclose = () => {
     closed.abort();
     onClose();

@@ -11,9 +11,11 @@ export function make(name, properties, ...children) {
 // reported is the click whose error is shown.
 let reported;
 
-// report shows the error of a click, until it is dismissed or the same click succeeds.
-export function report(error, click) {
-  reported = click;
+// attempt shows the error of a click, until it is dismissed or the same click succeeds. One that is `lasting` must be dismissed.
+export const attempt = (click, done) => done.then(() => reported === click && dismiss(), (error) => report(error, click));
+
+function report(error, click) {
+  reported = error.lasting ? undefined : click;
   $("failure-text").textContent = error.message;
   $("failure").hidden = false;
   if ($("detail").open) $("detail-problem").textContent = error.message;
@@ -36,7 +38,7 @@ export function choose() {
 // A button's text and value name its click, so the value must say what it acts on.
 export function button(text, act, properties = {}) {
   const element = make("button", properties, text), click = `${element.textContent} ${element.value}`;
-  element.onclick = () => act().then(() => reported === click && dismiss(), (error) => report(error, click));
+  element.onclick = (event) => attempt(click, act(event));
   return element;
 }
 
