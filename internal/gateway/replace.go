@@ -47,7 +47,7 @@ func (r replacement) source(ctx context.Context) (source, error) {
 		return source{}, err
 	case old.Destroyed:
 		return source{}, orNotFound(ledger.ErrNotFound, "sandbox", old.ID)
-	case old.FromBackup:
+	case old.WentBack():
 		return source{}, old.Lost("etcd was restored from a backup, which may lack its latest saves")
 	case asked.Generation != 0 && asked.Generation != old.Generation:
 		return source{}, old.Check(asked.Generation)
