@@ -11,3 +11,6 @@ const LabelGraft = "forkyard.graft"
 
 // LabelStarting marks a sandbox that a client is making of a compose file, under a key, until Compose.Up has first succeeded.
 const LabelStarting = "forkyard.starting"
+
+// TemporaryImages begins the names under which a client builds a compose file's images. It deletes them, or else the cluster does after a day.
+const TemporaryImages = "compose/forkyard.temporary/"

@@ -114,7 +114,7 @@ func (c *Client) createContainers(ctx context.Context, project *api.ComposeProje
 		if service.Build == nil {
 			continue
 		}
-		name := "compose/" + service.Container.Name + ":" + NewKey()
+		name := api.TemporaryImages + service.Container.Name + ":" + NewKey()
 		service.Container.Image = name
 		defer c.discardImage(ctx, name)
 		builds.Go(func() error {

@@ -62,12 +62,13 @@ func (l *Ledger) Tombstones(ctx context.Context) (map[IncarnationID][]string, er
 }
 
 // Tidy removes the ledger's own leftovers: uploads of dead incarnations, label
-// entries and old receipts of empty families, stamps of empty shards, old keys of calls, and unused lanes.
+// entries and old receipts of empty families, stamps of empty shards, old keys of calls, and unused lanes. It also removes old temporary images.
 func (l *Ledger) Tidy(ctx context.Context, clock Clock) error {
 	now := clock.Now()
 	return errors.Join(
 		l.Uploads.closeOrphanedUploads(ctx),
 		l.removeStamps(ctx),
+		removeTemporaryImages(ctx, l, clock),
 		l.conn.forgetDepartures(ctx, clock),
 		l.conn.removeRefusals(ctx),
 		l.conn.sweep(ctx, kv.Prefix(shrunkPrefix).Keys(), func(hints []kv.Pair) error {

@@ -24,6 +24,8 @@ if TYPE_CHECKING:
 ComposeFiles = str | os.PathLike[str] | Sequence[str | os.PathLike[str]]
 #: A sandbox that is made with a key has this label until `up` has first succeeded.
 STARTING = "forkyard.starting"
+#: The cluster removes an image whose name begins with this after a day.
+_TEMPORARY = "compose/forkyard.temporary/"
 
 
 async def read(
@@ -85,7 +87,7 @@ async def naming(service: Message) -> AsyncIterator[None]:
 @contextlib.asynccontextmanager
 async def resolved(yard: AsyncClient, services: Sequence[Message]) -> AsyncIterator[Message]:
     """Builds and pulls the images, and gives the Spec. A built one has a name only meanwhile; its steps stay cached."""
-    names = {name_of(service): f"compose/{name_of(service)}:{new_key()}" for service in services if "build" in service}
+    names = {name_of(service): f"{_TEMPORARY}{name_of(service)}:{new_key()}" for service in services if "build" in service}
 
     async def build(service: Message) -> Message:
         if not (how := service.get("build")):
