@@ -61,7 +61,7 @@ type Client struct {
 	plainHTTP          bool
 	withoutRecovery    bool
 	replayIgnores      *regexp.Regexp
-	// abandoning counts the forks that are being undone or destroyed in the background.
+	// abandoning counts the forks that are being undone or destroyed in the background, and the commands that are being left.
 	abandoning atomic.Int32
 }
 
@@ -158,7 +158,7 @@ func FromEnv(options ...Option) (*Client, error) {
 	return New(urls, os.Getenv("FORKYARD_API_KEY"), append([]Option{WithCA(os.Getenv("FORKYARD_CA"))}, options...)...)
 }
 
-// closePatience is how long Close waits for forks that were given up to be undone.
+// closePatience is how long Close waits for forks that were given up to be undone, and for commands to be left.
 const closePatience = 3 * time.Second
 
 // Close drops every connection. Sandboxes and their commands carry on.

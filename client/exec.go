@@ -30,7 +30,7 @@ type Output struct {
 	Stdout, Stderr io.Writer
 	Started        func(*api.Started)
 	// Leaves says that if the call ends before the command, nobody will come back for the rest. The command then need not wait for that.
-	// So it is after ctx has ended, in any case.
+	// So it is after ctx has ended or a writer has failed, in any case.
 	Leaves bool
 }
 
@@ -142,7 +142,7 @@ func (s *Sandbox) follow(ctx context.Context, target *api.Target, command string
 	stdout.sum.ignored, stderr.sum.ignored = s.client.replayIgnores, s.client.replayIgnores
 	var started *api.Started
 	tries, cutByFault, background, bounded := 0, false, req.Background, false
-	began, skipped := time.Now(), false
+	began, skipped, writeFailed := time.Now(), false, false
 	seen := func(givenUp bool) progress {
 		return progress{command: command, generation: target.Generation, stdout: stdout.sum.exact, stderr: stderr.sum.exact, whole: !skipped, givenUp: givenUp, from: began}
 	}
@@ -151,7 +151,9 @@ func (s *Sandbox) follow(ctx context.Context, target *api.Target, command string
 		if t.to != nil { // before its caller can act on it
 			s.history.noteProgress(seen(false))
 		}
-		return t.write(p)
+		err := t.write(p)
+		writeFailed = err != nil
+		return err
 	}
 	err := s.retry(ctx, func(ctx context.Context, progressed func()) error {
 		tries++
@@ -208,7 +210,8 @@ func (s *Sandbox) follow(ctx context.Context, target *api.Target, command string
 		failure.Kind, failure.Message = api.Interrupted, failure.Message+", and a fault kept this caller from that"
 		err = failure.Err()
 	}
-	if (out.Leaves || ctx.Err() != nil && !background) && started != nil && result.Exit == nil && api.FailureOf(err).GetExit() == nil {
+	if (out.Leaves || writeFailed || ctx.Err() != nil && !background) && started != nil && result.Exit == nil && api.FailureOf(err).GetExit() == nil {
+		s.client.abandoning.Add(1)
 		go s.leave(context.WithoutCancel(ctx), target, started.Command, !out.Leaves)
 	}
 	result.Stdout, result.Stderr = stdout.kept.Bytes(), stderr.kept.Bytes()
@@ -239,6 +242,7 @@ func (s *Sandbox) follow(ctx context.Context, target *api.Target, command string
 
 // leave makes one try. If that fails, the host stops waiting after a minute.
 func (s *Sandbox) leave(ctx context.Context, target *api.Target, command string, mayReturn bool) {
+	defer s.client.abandoning.Add(-1)
 	ctx, cancel := context.WithTimeout(ctx, time.Minute)
 	defer cancel()
 	stream, err := s.client.Guest.Attach(ctx, &api.AttachRequest{Target: target, Command: command, FromNow: true, Begun: true, Leave: true, MayReturn: mayReturn})

@@ -79,7 +79,9 @@ func execCommand() *cobra.Command {
 		if req.Argv = args[1:]; len(args) == 2 {
 			req.Argv, req.Script = nil, args[1]
 		}
-		if *timeout > 0 {
+		if *timeout < 0 {
+			return errors.New("--timeout cannot be negative")
+		} else if *timeout > 0 {
 			req.Timeout = durationpb.New(*timeout)
 		}
 		if req.Background {
@@ -101,8 +103,9 @@ func execCommand() *cobra.Command {
 		status, ran := errors.AsType[exitStatus](err)
 		interrupted := api.KindOf(err) == api.Interrupted
 		timedOut := api.KindOf(err) == api.CommandTimeout
-		if interrupted || timedOut {
-			status = exitStatus(quiet.exit.GetCode())
+		outOfMemory := api.KindOf(err) == api.OutOfMemory
+		if interrupted || timedOut || outOfMemory {
+			status = exitStatus(cmp.Or(quiet.exit, &api.Exit{Code: -1}).Code)
 		} else if err != nil && !ran {
 			return err
 		}
@@ -110,7 +113,7 @@ func execCommand() *cobra.Command {
 			"exit_code": status, "stdout": stdout.String(), "stderr": stderr.String(),
 			"stalled": quiet.exit.GetStalled().Total().Seconds(), "interrupted": interrupted, "oom_kills": quiet.exit.GetOomKills(),
 			"stalled_total": float64(quiet.exit.GetStalled().GetTotalUs()) / 1e6, "connection_cut": quiet.exit.GetStalled().GetConnectionCut(),
-			"timed_out": timedOut, "hint": quiet.exit.GetHint(), "output_cut": quiet.exit.GetOutputCut(),
+			"timed_out": timedOut, "out_of_memory": outOfMemory, "hint": quiet.exit.GetHint(), "output_cut": quiet.exit.GetOutputCut(),
 			"seconds": float64(quiet.exit.GetTiming().GetRunUs()) / 1e6, "cpu_seconds": float64(quiet.exit.GetCpuUs()) / 1e6, "peak_memory": quiet.exit.GetPeakMemory(),
 		}), err)
 	})
@@ -142,12 +145,24 @@ func attachCommand() *cobra.Command {
 		Use: "attach ID COMMAND", Short: "Print a detached command's output, and wait for it to end",
 		Args: cobra.ExactArgs(2), ValidArgsFunction: complete(sandboxIDs), Annotations: passesStatus,
 	}, func(ctx context.Context, s *session, args []string) error {
+		defer outlivePipes()()
 		return s.statusOf(s.Sandbox(args[0]).Attach(ctx, args[1], client.Output{Stdout: s.out, Stderr: s.err}))
 	})
 }
 
+// outlivePipes makes a write to a closed stdout or stderr an error, until undo. A process that SIGPIPE ends cannot tell the host that it has
+// gone on purpose, and would be taken for cut off.
+func outlivePipes() (undo func()) {
+	ignored := make(chan os.Signal, 1)
+	signal.Notify(ignored, syscall.SIGPIPE)
+	return func() { signal.Stop(ignored) }
+}
+
 func (s *session) statusOf(result *client.Result, err error) error {
 	s.exit = result.Exit
+	if failed, ok := errors.AsType[*os.PathError](err); ok && errors.Is(failed, syscall.EPIPE) {
+		return exitStatus(128 + syscall.SIGPIPE)
+	}
 	if kills := result.Exit.GetOomKills(); kills > 0 && err == nil && !s.json {
 		s.remark("Meanwhile the sandbox reached its memory limit, and %d of its processes were killed.", kills)
 	}
@@ -225,6 +240,7 @@ func (s *session) interact(ctx context.Context, box *client.Sandbox, req *api.Ex
 		signal.Notify(signals, syscall.SIGHUP)
 	}
 	defer signal.Stop(signals)
+	defer outlivePipes()()
 
 	if tty {
 		req.Pty = s.window()
