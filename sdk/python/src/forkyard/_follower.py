@@ -56,18 +56,17 @@ class Follower:
 
     def __enter__(self) -> Follower:
         if self._command._leaving:
-            self._command._leaving.cancel()
+            self._command._leaving.stop()
         return self
 
     def __exit__(self, _kind: object, error: BaseException | None, _trace: object) -> None:
         self._hang_up()
         self._remember(error)
         on_purpose = error is not None and not isinstance(error, ForkyardError)
-        if on_purpose and self._transport._gateways and "background" not in self._request and not self._has_enough():
+        if on_purpose and "background" not in self._request and not self._has_enough():
             with contextlib.suppress(RuntimeError):  # its loop has gone
-                task = self._command._leaving = asyncio.get_running_loop().create_task(self._leave())
-                self._transport._undoing.add(task)
-                task.add_done_callback(self._transport._undoing.discard)
+                if self._transport.is_open():
+                    self._command._leaving = self._transport.see_through(self._leave())
 
     def _remember(self, error: BaseException | None) -> None:
         command = self._command

@@ -6,7 +6,7 @@ import asyncio
 import contextlib
 import time
 from collections.abc import Callable, Coroutine
-from typing import TYPE_CHECKING, Any, TypeVar
+from typing import TYPE_CHECKING, Any, TypeVar, cast
 
 import aiohttp
 
@@ -125,14 +125,22 @@ class Gateway:
         link = Link(self._url)
         link.loop.call_later(_TICK, self._first_dial.set)
         self._linking = self._start(self._serve(link))
+        self._linking.add_done_callback(self._note_end)
         self._dials_left, self._redial_at = max(0, self._dials_left - 1), time.monotonic() + _REDIAL_SECONDS
         return link
+
+    def _note_end(self, linking: asyncio.Task[None]) -> None:
+        if linking is self._linking:  # the end of its loop has cancelled it before it began
+            self._drop_link("it was cancelled")
 
     async def _serve(self, link: Link) -> None:
         # There is no `finally` here: a forked process would run it as it exits, on its parent's socket.
         session, writing = self._transport._new_session(1), None
+        # Before Python 3.12, wait_for may swallow a cancellation, and `asyncio.run` would then never end.
+        late = link.loop.call_later(_REDIAL_SECONDS, cast(asyncio.Task[None], asyncio.current_task()).cancel)
         try:
-            socket = await asyncio.wait_for(session.ws_connect(f"{self._url}/mux"), _REDIAL_SECONDS)
+            socket = await session.ws_connect(f"{self._url}/mux")
+            late.cancel()
             writing = self._start(link.write(socket))
             link.ping()
             while self._serves() and (message := await socket.receive()).type is aiohttp.WSMsgType.BINARY:
@@ -145,6 +153,7 @@ class Gateway:
             why = str(error) or type(error).__name__
             if type(error) is aiohttp.ClientConnectorError and self._link is link:
                 self._dials_left += 1  # nothing listens, for any call
+        late.cancel()
         if self._serves():
             self._drop_link(why)
         if writing:

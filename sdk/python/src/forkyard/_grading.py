@@ -43,15 +43,12 @@ def clean_up(transport: Transport, removal: Awaitable[object]) -> Awaitable[None
         except ForkyardError as error:
             log.warning("a temporary sandbox, snapshot or image could not be removed: %s", error)
 
-    task = asyncio.create_task(remove())
-    transport._undoing.add(task)
-    task.add_done_callback(transport._undoing.discard)
-    return asyncio.shield(task)
+    return asyncio.shield(transport.see_through(remove()))
 
 
 async def temporary_snapshot(box: AsyncSandbox, cleanup: contextlib.AsyncExitStack) -> AsyncSnapshot:
     """Takes a snapshot that `cleanup` deletes. A cancelled call may still be carried out, so it is left to finish."""
-    taking = asyncio.ensure_future(box.snapshot(ttl=TTL))
+    taking = box._transport.see_through(box.snapshot(ttl=TTL))
 
     async def delete() -> None:
         await (await taking).delete()

@@ -11,6 +11,7 @@ from dataclasses import replace
 from typing import TYPE_CHECKING, Any
 
 from ._checksum import Checksum, checksum
+from ._endings import Lasting
 from ._follower import STREAMS
 from ._history import EXEC, READ, READ_ERRORS, Call, Ending, Losses, Progress, Read, SavedState, now
 from ._transport import new_key, warn
@@ -58,7 +59,8 @@ class OpenCall:
             raise self._recovery.loss() from error
 
     def end(self) -> None:
-        self._is_ended = bool(self._task and self._task.cancel())
+        task = self._task
+        self._is_ended = task.stop() if isinstance(task, Lasting) else bool(task and task.cancel())
 
 
 class Recovery:
@@ -94,10 +96,8 @@ class Recovery:
             raise Invalid(f"sandbox {old.id} has had a network or a forwarded port, so its calls must not run twice")
         if not self._task or (self._task.done() and not self._losses and not self.is_handed_over):
             old._history.note_recovery()
-            self._task, self._replays = asyncio.create_task(self._recover(old, replay, queue)), replay
+            self._task, self._replays = old._transport.see_through(self._recover(old, replay, queue)), replay
             self._task.add_done_callback(lambda task: task.cancelled() or task.exception())
-            old._transport._undoing.add(self._task)
-            self._task.add_done_callback(old._transport._undoing.discard)
         if replay and not self._replays:
             raise Invalid(f"sandbox {old.id} has been recovered without a replay")
         try:

@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import asyncio
 import contextlib
+import functools
 import ipaddress
 import itertools
 import json
@@ -19,27 +20,27 @@ import time
 import urllib.parse
 import warnings
 import weakref
-from collections.abc import AsyncGenerator, AsyncIterator, Iterable
+from collections.abc import AsyncGenerator, AsyncIterator, Coroutine, Iterable
 from dataclasses import dataclass
 from typing import Any, TypeVar
 
 import aiohttp
 
 from . import _wire
+from ._endings import PATIENCE, Lasting, at_end_of_loop
 from ._gateway import BROKEN, Gateway, Response
 from ._mux import NO_TICKET, TICKET
 from ._silence import Silences
 from ._wire import Message
 from .errors import ForkyardError, Incompatible, Invalid, Refused, Unauthenticated, Unavailable
 
+T = TypeVar("T")
 _AnyTry = TypeVar("_AnyTry", bound="_Try")
 _ENVELOPE = struct.Struct(">BI")
 _END_OF_STREAM = 2
 _STREAM_TYPE = "application/connect+json"
 _decode = json.JSONDecoder().raw_decode
 _SHUN_SECONDS = 10
-#: How long `close` waits for calls that were given up to be undone.
-_CLOSE_PATIENCE = 3
 #: By default a call is repeated for so many seconds, after up to so many without etcd.
 _PATIENCE, _ETCD_PATIENCE = 90.0, 600.0
 _USER_TIMEOUT_MS = 15_000
@@ -216,7 +217,8 @@ class Transport:
         self._websockets: weakref.WeakSet[aiohttp.ClientWebSocketResponse] = weakref.WeakSet()
         self._pid = os.getpid()
         self._loop: asyncio.AbstractEventLoop | None = None
-        self._undoing: set[asyncio.Task[Any]] = set()
+        self._closer: object = None
+        self._undoing: set[Lasting[Any]] = set()
         #: Work in the background, which `close` cancels.
         self.jobs: set[asyncio.Task[None]] = set()
         self._silences: Silences | None = None
@@ -227,11 +229,12 @@ class Transport:
         return ssl.create_default_context(cafile=self.settings.ca) if self.settings.ca else True
 
     async def close(self) -> None:
-        if self._undoing:
-            _, late = await asyncio.wait(self._undoing, timeout=_CLOSE_PATIENCE)
-            for task in late:
-                task.cancel()
         self._disown_after_fork()
+        due = time.monotonic() + PATIENCE
+        while self._undoing and time.monotonic() < due:
+            await asyncio.wait(self._undoing, timeout=due - time.monotonic())
+        for task in self._undoing:
+            task.stop()
         for job in self.jobs:
             job.cancel()
         while self._gateways:
@@ -240,6 +243,18 @@ class Transport:
             _wait_for_reader(websocket.get_extra_info("socket"), _USER_TIMEOUT_MS)
         while self._sessions:
             await self._sessions.popitem()[1].close()
+
+    def is_open(self) -> bool:
+        """Whether it has made a call in this event loop, and has not been closed since."""
+        self._disown_after_fork()
+        return bool(self._gateways)
+
+    def see_through(self, work: Coroutine[Any, Any, T]) -> Lasting[T]:
+        """Starts work that outlives its caller. Closing the client waits a while for it, and so does its loop's end."""
+        self._disown_after_fork()
+        self._undoing.add(task := Lasting(work))
+        task.add_done_callback(self._undoing.discard)
+        return task
 
     def attempts(self) -> Attempts:
         return Attempts(self.settings.patience, self.delays)
@@ -289,9 +304,7 @@ class Transport:
                     await attempts.failed(Unavailable(f"an earlier try may have been carried out, and now {error}"))
         except (Exception, asyncio.CancelledError) as error:
             if undo and (undecided or isinstance(error, asyncio.CancelledError)):
-                task = asyncio.create_task(self._undo(undo, request["key"]))
-                self._undoing.add(task)
-                task.add_done_callback(self._undoing.discard)
+                self.see_through(self._undo(undo, request["key"]))
             raise
 
     async def _undo(self, method: str, key: str) -> None:
@@ -359,13 +372,20 @@ class Transport:
     def _disown_after_fork(self) -> None:
         """A forked process shares its parent's sockets and their epoll set, so it must neither use nor close them.
 
-        Nor can anybody those of an event loop that has been closed.
+        Those of an event loop are closed as it ends. If it was closed with no such step, the collector closes them.
         """
         last, self._loop = self._loop, asyncio.get_running_loop()
-        if self._pid != os.getpid() or (last and last.is_closed()):
-            _inherited.append((self._sessions, self._gateways, self._undoing, self.jobs))
+        if is_forked := self._pid != os.getpid():
+            _inherited.append((self._sessions, self._gateways, self._undoing, self.jobs, self._closer))
+        if is_forked or not last or last.is_closed():
             self._sessions, self._gateways, self._undoing, self.jobs, self._pid = {}, {}, set(), set(), os.getpid()
             self._websockets, self._silences = weakref.WeakSet(), None
+            self._closer = at_end_of_loop(functools.partial(self._close_in, self._loop, self._pid))
+
+    async def _close_in(self, loop: asyncio.AbstractEventLoop, pid: int) -> None:
+        if (self._loop, os.getpid()) == (loop, pid) and not loop.is_closed():
+            await asyncio.sleep(0)  # for the generators that are closed beside this, which may give up commands
+            await self.close()
 
     def _gateway(self, url: str) -> Gateway:
         self._disown_after_fork()

@@ -14,6 +14,7 @@ from typing import TYPE_CHECKING, Any, Literal
 from . import _input, _wire
 from ._bounds import has_bound
 from ._checksum import SEARCHED_OUTPUT, Checksum, Search, checksum
+from ._endings import Lasting
 from ._follower import STREAMS, Follower
 from ._keys import derived_key
 from ._transport import ON_THE_WAY, Delays, warn_if_untried
@@ -84,7 +85,7 @@ class AsyncCommand:
         # Its host has said that it has a bound on lost time.
         self._is_bounded = False
         # Tells its host that a caller has gone on purpose.
-        self._leaving: asyncio.Task[None] | None = None
+        self._leaving: Lasting[None] | None = None
 
     def __repr__(self) -> str:
         return f"<Command {self.id} in {self._sandbox.id}>"
