@@ -3473,9 +3473,11 @@ func (x *AbandonForkRequest) GetKey() string {
 }
 
 type ForkResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Sandboxes     []*Sandbox             `protobuf:"bytes,1,rep,name=sandboxes,proto3" json:"sandboxes,omitempty"`
-	Timing        *Timing                `protobuf:"bytes,2,opt,name=timing,proto3" json:"timing,omitempty"`
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Sandboxes []*Sandbox             `protobuf:"bytes,1,rep,name=sandboxes,proto3" json:"sandboxes,omitempty"`
+	Timing    *Timing                `protobuf:"bytes,2,opt,name=timing,proto3" json:"timing,omitempty"`
+	// This very try has made them, so nobody has used them. A repeat may find sandboxes of any age.
+	Made          bool `protobuf:"varint,3,opt,name=made,proto3" json:"made,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3522,6 +3524,13 @@ func (x *ForkResponse) GetTiming() *Timing {
 		return x.Timing
 	}
 	return nil
+}
+
+func (x *ForkResponse) GetMade() bool {
+	if x != nil {
+		return x.Made
+	}
+	return false
 }
 
 type ListRequest struct {
@@ -8202,7 +8211,9 @@ type SavedCalls struct {
 	Sandbox string                 `protobuf:"bytes,1,opt,name=sandbox,proto3" json:"sandbox,omitempty"`
 	Count   uint64                 `protobuf:"varint,2,opt,name=count,proto3" json:"count,omitempty"`
 	// A fault may have harmed a background job in that state, and no command had reported that.
-	Harmed        bool `protobuf:"varint,3,opt,name=harmed,proto3" json:"harmed,omitempty"`
+	Harmed bool `protobuf:"varint,3,opt,name=harmed,proto3" json:"harmed,omitempty"`
+	// The commands that it has caught halfway.
+	Running       []string `protobuf:"bytes,4,rep,name=running,proto3" json:"running,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -8256,6 +8267,13 @@ func (x *SavedCalls) GetHarmed() bool {
 		return x.Harmed
 	}
 	return false
+}
+
+func (x *SavedCalls) GetRunning() []string {
+	if x != nil {
+		return x.Running
+	}
+	return nil
 }
 
 type ReadFileRequest struct {
@@ -9767,10 +9785,11 @@ const file_api_yard_proto_rawDesc = "" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05force\x18\x02 \x01(\bR\x05force\"&\n" +
 	"\x12AbandonForkRequest\x12\x10\n" +
-	"\x03key\x18\x01 \x01(\tR\x03key\"o\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\"\x83\x01\n" +
 	"\fForkResponse\x122\n" +
 	"\tsandboxes\x18\x01 \x03(\v2\x14.forkyard.v1.SandboxR\tsandboxes\x12+\n" +
-	"\x06timing\x18\x02 \x01(\v2\x13.forkyard.v1.TimingR\x06timing\"\xee\x01\n" +
+	"\x06timing\x18\x02 \x01(\v2\x13.forkyard.v1.TimingR\x06timing\x12\x12\n" +
+	"\x04made\x18\x03 \x01(\bR\x04made\"\xee\x01\n" +
 	"\vListRequest\x12<\n" +
 	"\x06labels\x18\x01 \x03(\v2$.forkyard.v1.ListRequest.LabelsEntryR\x06labels\x12\x14\n" +
 	"\x05limit\x18\x02 \x01(\rR\x05limit\x12\x12\n" +
@@ -10243,12 +10262,13 @@ const file_api_yard_proto_rawDesc = "" +
 	"\fstarted_from\x18\xe6\x01 \x01(\v2\x17.forkyard.v1.SavedCallsR\vstartedFrom\x12=\n" +
 	"\n" +
 	"containers\x18\xfa\x01 \x03(\v2\x1c.forkyard.v1.ContainerStatusR\n" +
-	"containers\"T\n" +
+	"containers\"n\n" +
 	"\n" +
 	"SavedCalls\x12\x18\n" +
 	"\asandbox\x18\x01 \x01(\tR\asandbox\x12\x14\n" +
 	"\x05count\x18\x02 \x01(\x04R\x05count\x12\x16\n" +
-	"\x06harmed\x18\x03 \x01(\bR\x06harmed\"\x84\x02\n" +
+	"\x06harmed\x18\x03 \x01(\bR\x06harmed\x12\x18\n" +
+	"\arunning\x18\x04 \x03(\tR\arunning\"\x84\x02\n" +
 	"\x0fReadFileRequest\x12+\n" +
 	"\x06target\x18\x01 \x01(\v2\x13.forkyard.v1.TargetR\x06target\x12\x12\n" +
 	"\x04path\x18\x02 \x01(\tR\x04path\x12\x16\n" +

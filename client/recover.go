@@ -188,7 +188,7 @@ func (r *recovery) compare(ctx context.Context, old *Sandbox) error {
 	}
 	origin := listing.StartedFrom
 	// The heir may have been paused already.
-	state := savedState{counted: origin.GetSandbox() != r.heir.ID, harmed: origin.GetHarmed()}
+	state := savedState{counted: origin.GetSandbox() != r.heir.ID, running: origin.GetRunning(), harmed: origin.GetHarmed()}
 	if origin.GetSandbox() == old.ID {
 		state.count, state.filesOnly = origin.Count, r.saved.GetFilesOnly()
 	}

@@ -98,7 +98,7 @@ func (c *Client) fork(ctx context.Context, req *api.ForkRequest, o Options) ([]*
 	for i, info := range res.Sandboxes {
 		boxes[i] = c.Sandbox(info.Id)
 		boxes[i].adopt(info.Generation, info.Host)
-		if o.Key == "" { // a key may have found sandboxes that others have used
+		if o.Key == "" || res.Made { // a key may have found sandboxes that others have used
 			boxes[i].history.noteCount()
 		}
 	}

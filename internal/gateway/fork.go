@@ -433,7 +433,7 @@ func (g *Gateway) start(ctx context.Context, req *api.ForkRequest, try ledger.Tr
 	timing.EtcdUs += slowest.GetEtcdUs()
 	timing.FetchUs, timing.RestoreUs = slowest.GetFetchUs(), slowest.GetRestoreUs()
 
-	res := &api.ForkResponse{Timing: timing}
+	res := &api.ForkResponse{Timing: timing, Made: try == 0}
 	for _, child := range children {
 		owner, _ := g.members.Get(child.Incarnation)
 		if req.OrFilesOnly && child.Epoch == 1 && child.LastKey == "" { // then it has risen only if the child has its files alone

@@ -26,10 +26,11 @@ func Numbered(ctx context.Context) (context.Context, *Number) {
 // Numbers counts one sandbox's calls.
 type Numbers struct {
 	last atomic.Uint64
-	// formerOwner and formerCount are from the saved table.
-	formerOwner  string
-	formerCount  uint64
-	formerHarmed bool
+	// These are from the saved table.
+	formerOwner   string
+	formerCount   uint64
+	formerHarmed  bool
+	formerRunning []string
 	// latest has the numbers of the latest keys, and no other key has had a higher one than older. Table.mu guards both.
 	latest []numberedKey
 	older  uint64
@@ -73,11 +74,16 @@ func (n *Numbers) Skip() { n.last.Add(1) }
 
 // StartedFrom describes the state that the sandbox was last restored from.
 func (n *Numbers) StartedFrom() *api.SavedCalls {
-	return &api.SavedCalls{Sandbox: n.formerOwner, Count: n.formerCount, Harmed: n.formerHarmed}
+	return &api.SavedCalls{Sandbox: n.formerOwner, Count: n.formerCount, Harmed: n.formerHarmed, Running: n.formerRunning}
 }
 
 func (n *Numbers) restore(saved *CommandTable, owner string) {
 	n.formerOwner, n.formerCount, n.formerHarmed = saved.GetOwner(), saved.GetCalls(), len(saved.GetMarks()) > 0
+	for _, c := range saved.GetCommands() {
+		if c.Exit == nil {
+			n.formerRunning = append(n.formerRunning, c.Info.GetCommand())
+		}
+	}
 	if n.formerOwner == owner {
 		n.last.Store(n.formerCount)
 		n.older = n.formerCount
