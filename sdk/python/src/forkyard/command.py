@@ -188,7 +188,7 @@ class AsyncCommand:
             if self._exit is not None and self._uncompared <= 0:
                 return
 
-    async def _kill_unless(self, fed: Awaitable[None], has_key: bool) -> None:
+    async def _kill_unless(self, fed: Awaitable[None], has_key: bool, end: asyncio.Future[Any] | None = None) -> None:
         """A command must not take part of its input for all of it, nor wait for the rest for ever.
 
         One with a key does wait, as a repeat sends the rest, and would take a kill for its result.
@@ -200,6 +200,8 @@ class AsyncCommand:
         except Exception:
             if not has_key:
                 await self.kill()
+                if end:  # a signal is answered before it has had its effect
+                    await asyncio.wait([end])
             raise
 
     async def _finish_fed(
@@ -211,7 +213,7 @@ class AsyncCommand:
         try:
             await asyncio.wait([feeding, ending], return_when=asyncio.FIRST_COMPLETED)
             if not ending.done() or (self._uncompared > 0 and not ending.exception()):
-                await self._kill_unless(feeding, "checkKey" in request)
+                await self._kill_unless(feeding, "checkKey" in request, ending)
             if self._sending and ending.done() and not isinstance(ending.exception(), SandboxLost | Unavailable):
                 await asyncio.wait(list(self._sending))  # its answer has its number, which a replay needs
             return await ending
