@@ -87,7 +87,9 @@ async def naming(service: Message) -> AsyncIterator[None]:
 @contextlib.asynccontextmanager
 async def resolved(yard: AsyncClient, services: Sequence[Message]) -> AsyncIterator[Message]:
     """Builds and pulls the images, and gives the Spec. A built one has a name only meanwhile; its steps stay cached."""
-    names = {name_of(service): f"{_TEMPORARY}{name_of(service)}:{new_key()}" for service in services if "build" in service}
+    names = {
+        name_of(service): f"{_TEMPORARY}{name_of(service)}:{new_key()}" for service in services if "build" in service
+    }
 
     async def build(service: Message) -> Message:
         if not (how := service.get("build")):
