@@ -43,7 +43,7 @@ var needOwnCores = anyOf(
 	`/test_(overload|floods|sharing|full_host|shared_machine)\.py`, `starved`, `::TestShortProgramsAreExcusedTheirWaitsForCores$`,
 	// These compare clocks, or want a timeout to be scored, which a stall of a second would excuse.
 	`/test_(clocks_and_proc_mem|interrupted|hung_gateway)\.py`, `::test_\w*(is|are)_scored`, `arrives_late`, `test_steered_by_a_rollout`,
-	`::test_a_background_job_that_lost_time_is_reported$`,
+	`::test_a_background_job_that_lost_time_is_reported$`, `/test_stubborn_captures\.py`, `::test_a_pause_with_a_deadline_saves_one_family_after_another$`,
 	// These need most of a core to get their work done within their limits.
 	`::test_episodes_survive_a_pause$`, `test_inspect\.py::test_page$`, `::test_a_sandbox_does_not_expire_while_its_renewals_are_refused`,
 	// This one gives a host a second to check which store has taken its write.
