@@ -142,6 +142,8 @@ class Trial:
         self._labels = {name: value[:200] for name, value in labels.items()}
         self._delays = Delays()
         self._timed_from = time.monotonic()
+        #: How long its start took.
+        self._start_seconds = 0.0
         self._was_cancelled = False
         self._first_epoch = 0
         self._was_paused_before_fork = False
@@ -193,8 +195,15 @@ class Trial:
         self._begin_timing()
 
     def _begin_timing(self) -> None:
-        self._delays = self.yard._transport.delays = Delays()  # no time limit has run so far
-        self._timed_from = time.monotonic()
+        self._delays = self.yard._transport.delays = Delays()  # an agent's time limit has not run so far
+        now = time.monotonic()
+        self._start_seconds, self._timed_from = now - self._timed_from, now
+
+    def count_start(self) -> None:
+        """Says that a time limit of the framework was already running while the sandbox started."""
+        self._delays.routine += self._start_seconds
+        self._timed_from -= self._start_seconds
+        self._start_seconds = 0.0
 
     async def stop(self, *, keep: bool = False) -> None:
         """Destroys the sandbox, or pauses it for a later look."""

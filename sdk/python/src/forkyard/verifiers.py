@@ -44,7 +44,7 @@ from ._health import Healthcheck
 from ._transport import new_key
 from .client import AsyncClient
 from .command import AsyncCommand
-from .errors import ForkyardError, LimitExceeded, NotFound
+from .errors import ForkyardError, LimitExceeded, NotFound, Unavailable
 from .sandbox import AsyncSandbox
 from .sync import Client
 from .types import GRADING_BOUND, Result
@@ -56,9 +56,9 @@ _RULE = re.compile(r"\*|(\*\.)?[\w.-]+|[\d.]+/\d+")
 _latest: ContextVar[weakref.WeakSet[Rollout]] = ContextVar("forkyard_rollout")
 #: While a task's rewards, metrics and judges run, the sandboxes that they have called.
 _scoring: ContextVar[set[ForkyardBackend] | None] = ContextVar("forkyard_scoring", default=None)
-#: The faults that isolated graders have met. verifiers tries those again, but within the same time limit.
-_grader_faults: weakref.WeakKeyDictionary[Rollout, str] = weakref.WeakKeyDictionary()
-_unwatched_score = Task.score
+#: While a rollout closes, how the cluster has held up its graders. Their starts and retries share one time limit.
+_excuses: ContextVar[list[ForkyardError] | None] = ContextVar("forkyard_excuses", default=None)
+_unwatched_score, _unwatched_close = Task.score, Rollout.close
 
 
 def _isolated(called: set[ForkyardBackend]) -> list[ForkyardBackend]:
@@ -70,27 +70,52 @@ def _isolated(called: set[ForkyardBackend]) -> list[ForkyardBackend]:
 async def _watched_score(task: Task[Any], trace: Trace[Any], *args: Any, **options: Any) -> None:
     """Replaces `Task.score`, through which all scoring passes, as verifiers tells a runtime nothing of that."""
     called: set[ForkyardBackend] = set()
-    token, was_cancelled = _scoring.set(called), False
+    token = _scoring.set(called)
     try:
         await _unwatched_score(task, trace, *args, **options)
     except asyncio.CancelledError:  # as at the time limit
-        was_cancelled = True
         for grader in _isolated(called):
             await run_shielded(grader._check_scoring_timeout())
         raise
     finally:
         _scoring.reset(token)
-        faults = [_sandbox_error(grader._trial.fault) for grader in _isolated(called) if grader._trial.fault]
-        for rollout in (one for one in _latest.get(weakref.WeakSet()) if one.trace.id == trace.id):
-            if faults:
-                _grader_faults[rollout] = str(faults[0])
-            if was_cancelled and rollout in _grader_faults and not rollout.failure:
-                rollout.fail(SandboxError(_grader_faults[rollout]))
+        faults = [grader._trial.fault for grader in _isolated(called) if grader._trial.fault]
+        if (excuses := _excuses.get()) is not None:
+            excuses += faults
     if faults:  # which a reward has caught
-        raise faults[0]
+        raise _sandbox_error(faults[0])
+
+
+@functools.wraps(_unwatched_close)
+async def _watched_close(rollout: Rollout) -> Trace[Any]:
+    """Replaces `Rollout.close`, after which a trace is handed on. By then a grader's sandbox has gone."""
+    if rollout.closed:
+        return await _unwatched_close(rollout)
+    excuses: list[ForkyardError] = []
+    token = _excuses.set(excuses)
+    try:
+        trace = await _unwatched_close(rollout)
+    finally:
+        _excuses.reset(token)
+    if excuses and trace.stop_condition == "scoring_timeout":
+        _fail(rollout, excuses[0])
+    own = rollout.runtime.backend if rollout.runtime else None
+    if isinstance(own, ForkyardBackend):
+        if rollout._borrowed_runtime and not own._is_gone:  # it has had no teardown
+            await own._fail_unless_fair(rollout)
+        if own._trial.fault and rollout.failure:  # an isolated grader may have scored it since it failed
+            trace.rewards.clear()
+    return trace
+
+
+def _fail(rollout: Rollout, fault: ForkyardError | None) -> None:
+    if fault and not rollout.failure:
+        rollout.fail(_sandbox_error(fault))
+        rollout.trace.rewards.clear()
 
 
 Task.score = _watched_score  # type: ignore[method-assign,assignment]
+Rollout.close = _watched_close  # type: ignore[method-assign,assignment]
 
 
 class ForkyardConfig(CustomRuntimeConfig, NetworkPolicyConfig):
@@ -168,54 +193,36 @@ class ForkyardBackend(RuntimeBackend):
         #: Those that run in it, and the one on whose behalf it was made.
         self._rollouts: weakref.WeakSet[Rollout] = weakref.WeakSet()
         self._served = weakref.WeakSet(one for one in _latest.get(self._rollouts) if not one.trace.is_completed)
-        is_for_grader = any(
-            one.trace.timing.scoring.start and not one.trace.timing.scoring.end for one in _latest.get(self._rollouts)
-        )
-        if not self._served and not is_for_grader:
+        #: Those of the rollout that it was made to grade, if any.
+        self._excuses = _excuses.get()
+        if not self._served and self._excuses is None:
             _latest.set(self._rollouts)
 
     def _find_rollouts(self) -> None:
-        for rollout in list(LIVE):
-            if rollout.runtime and rollout.runtime.backend is self and rollout not in self._rollouts:
-                self._rollouts.add(rollout)
-                if rollout._borrowed_runtime:
-                    self._check_at_close(rollout)
-
-    def _check_at_close(self, rollout: Rollout) -> None:
-        """A rollout that has borrowed its runtime hands its trace on with no teardown."""
-        close = rollout.close
-
-        async def close_and_check() -> Trace[Any]:
-            is_first = not rollout.closed
-            trace = await close()
-            if is_first and not self._is_gone:
-                await self._fail_unless_fair(rollout)
-            return trace
-
-        rollout.close = close_and_check  # type: ignore[method-assign]
+        self._rollouts.update(one for one in list(LIVE) if one.runtime and one.runtime.backend is self)
 
     def _fail_rollouts(self) -> None:
         """verifiers drops the errors of a call that it has cancelled, and a reward need make no other."""
         self._find_rollouts()
         for rollout in self._rollouts or self._served:
             if not rollout.trace.is_completed:
-                self._fail(rollout)
-
-    def _fail(self, rollout: Rollout) -> None:
-        if (fault := self._trial.fault) and not rollout.failure:
-            rollout.fail(_sandbox_error(fault))
-            rollout.trace.rewards.clear()
+                _fail(rollout, self._trial.fault)
 
     async def start(self) -> None:
         c = self.config
-        with _as_sandbox_errors():
-            if c.gpu:
-                raise Unsupported("GPUs")
-            if c.snapshot:
-                await self._trial.restore(c.snapshot)
-            else:
-                identity = c.job or _THIS_JOB, c.setup, c.harness, c.labels, RELAY_SOURCE
-                await self._trial.start(c.image, identity, self._prepare)
+        try:
+            with _as_sandbox_errors():
+                if c.gpu:
+                    raise Unsupported("GPUs")
+                if c.snapshot:
+                    await self._trial.restore(c.snapshot)
+                else:
+                    identity = c.job or _THIS_JOB, c.setup, c.harness, c.labels, RELAY_SOURCE
+                    await self._trial.start(c.image, identity, self._prepare)
+        except (SandboxError, asyncio.CancelledError):
+            if self._excuses is not None:
+                self._excuses.append(Unavailable("a grader's sandbox did not start in time"))
+            raise
         self._find_rollouts()
         self.info.id, self._has_started = self._trial.box.id, True
         self.config = c.model_copy(update={"workdir": c.workdir or self._trial.workdir or "/app"})
@@ -233,24 +240,43 @@ class ForkyardBackend(RuntimeBackend):
             await load_harness(harness).setup(runtime)
 
     async def teardown(self) -> None:
-        if not self._is_gone:
-            for rollout in list(self._rollouts):  # whose traces are handed on only after this
-                if not rollout._borrowed_runtime:
-                    await self._fail_unless_fair(rollout)
-            with contextlib.suppress(ForkyardError):  # or else it expires
-                await self._trial.stop()
-                self._is_gone = True
+        if self._is_gone:
+            return
+        if self._has_started:
+            await self._review()
+        with contextlib.suppress(ForkyardError):  # or else it expires
+            await self._trial.stop()
+            self._is_gone = True
+
+    async def _review(self) -> None:
+        """Is the last look at the sandbox. verifiers says only later whether a grader's time was up."""
+        for rollout in list(self._rollouts):
+            if not rollout._borrowed_runtime:
+                await self._fail_unless_fair(rollout)
+        if self._rollouts:
+            return
+        if self._excuses is None:  # it has run their tools
+            for rollout in [one for one in self._served if one.trace.is_timeout and not one.trace.is_completed]:
+                await self._fail_unless_fair(rollout)
+            return
+        self._trial.count_start()
+        await self._check_scoring_timeout()
+        self._excuses += [self._trial.fault] if self._trial.fault else []
+        self._has_started = False  # what has been found matters only if the time was up
 
     async def _fail_unless_fair(self, rollout: Rollout) -> None:
         """A timeout may pass between two calls."""
-        if rollout.trace.ok:
-            if rollout.trace.stop_condition == "scoring_timeout":
-                self._trial.count_grading_delay()
-            if rollout.trace.is_timeout:
-                self._trial.note_timeout()
-            with contextlib.suppress(ForkyardError):  # the trial remembers a fault
-                await self._trial.check_fair()
-            self._fail(rollout)
+        if rollout.failure:
+            return
+        if rollout.trace.stop_condition == "setup_timeout":
+            self._trial.count_start()
+        if rollout.trace.stop_condition == "scoring_timeout":
+            self._trial.count_grading_delay()
+        if rollout.trace.is_timeout:
+            self._trial.note_timeout()
+        with contextlib.suppress(ForkyardError):  # the trial remembers a fault
+            await self._trial.check_fair()
+        _fail(rollout, self._trial.fault)
 
     async def _check_scoring_timeout(self) -> None:
         self._trial.count_grading_delay()

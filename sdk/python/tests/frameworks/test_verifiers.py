@@ -15,6 +15,7 @@ from verifiers.v1.restore import LIVE, save_all
 from verifiers.v1.runtimes import Program, provision_runtime
 
 from forkyard import AsyncClient, Client, ForkyardError
+from forkyard._container import Trial
 from forkyard.verifiers import ForkyardBackend, ForkyardConfig, _await_program
 
 pytestmark = pytest.mark.timeout(900)
@@ -249,3 +250,72 @@ async def test_a_scoring_timeout_after_a_retry_is_not_scored(model, monkeypatch,
         with preempting(1):
             trace = await vf.Agent(config, interception=server).run(OutOfTime(vf.TaskData(prompt="Wait.")))
     assert (trace.ok, [error.type for error in trace.errors]) == (False, ["SandboxError"])
+
+
+@pytest.fixture
+def use_up(monkeypatch):
+    """Returns a function that makes the latest of verifiers' time limits of over 90,000 s expire."""
+    limits, timeout_at = [], asyncio.timeout_at
+
+    def noting(deadline):
+        limits.append(timeout_at(deadline))
+        return limits[-1]
+
+    def expire():
+        distant = asyncio.get_running_loop().time() + 90_000
+        [limit for limit in limits if (limit.when() or 0) > distant][-1].reschedule(0)
+
+    monkeypatch.setattr(asyncio, "timeout_at", noting)
+    return expire
+
+
+@pytest.mark.parametrize("wait", ["start", "write", "between calls", "the task's own"])
+async def test_a_graders_staging_that_runs_out_of_time_is_scored_only_by_its_own_doing(
+    model, monkeypatch, use_up, wait
+):
+    """CON-4."""
+    fork_from, forks = Trial._fork_from, []
+
+    async def queued(trial, snapshot):
+        forks.append(trial)
+        if len(forks) == 2 and wait == "start":
+            use_up()
+            await asyncio.sleep(9999)
+        await fork_from(trial, snapshot)
+
+    class Staged(Question):
+        async def stage_verifier(self, trace, runtime):
+            trial = runtime.backend._trial
+            trial._timed_from -= 9999  # so that a busy machine is no excuse
+            if wait != "the task's own":
+                await trial.box.pause(hold=True)
+            use_up()
+            await (runtime.write("/expected", b"42") if wait == "write" else asyncio.sleep(9999))
+
+    monkeypatch.setattr(Trial, "_fork_from", queued)
+    scoring = {"mode": "isolated", "retries": {"max_retries": 0}}
+    config = EXAMPLE["agent_config"](model(lambda _: "Done."), scoring=scoring, timeout={"scoring": 99_999})
+    async with EXAMPLE["server_at"](TRAINER) as server:
+        trace = await vf.Agent(config, interception=server).run(Staged(vf.TaskData(prompt="Wait.")))
+    want = (True, []) if wait == "the task's own" else (False, ["SandboxError"])
+    assert (trace.stop_condition, trace.ok, [error.type for error in trace.errors]) == ("scoring_timeout", *want)
+
+
+@pytest.mark.parametrize("pauses", [False, True])
+async def test_with_an_isolated_grader_an_agents_timeout_is_scored_only_without_a_pause(model, pauses):
+    """CON-9."""
+
+    class Late(Question):
+        async def finalize(self, trace, runtime):
+            trial = runtime.backend._trial
+            trial._timed_from -= 9999
+            if pauses:
+                await trial.box.pause()
+                await trial.box.resume()
+            trace.record_timeout("agent")  # as one that has cancelled no call
+
+    config = EXAMPLE["agent_config"](model(lambda _: "Done."), scoring={"mode": "isolated"})
+    async with EXAMPLE["server_at"](TRAINER) as server:
+        trace = await vf.Agent(config, interception=server).run(Late(vf.TaskData(prompt="Wait.")))
+    want = (0, False, ["SandboxError"]) if pauses else (0.5, True, [])
+    assert (trace.reward, trace.ok, [error.type for error in trace.errors]) == want
