@@ -13,7 +13,6 @@ import (
 	"github.com/forkyard/forkyard/internal/sandbox/egress"
 	"github.com/forkyard/forkyard/internal/sandbox/files"
 	"github.com/forkyard/forkyard/internal/sandbox/service"
-	"github.com/forkyard/forkyard/internal/sandbox/stall"
 )
 
 // Services has the sandbox's requests to its services.
@@ -39,10 +38,9 @@ func (rt *Runtime) newServiceHost() *service.Host {
 // forServices is a sandbox as package service sees it.
 type forServices struct{ *Sandbox }
 
-func (s forServices) StopDeadlines(d time.Duration) {
-	s.commands.NoteResent(d)
-	time.AfterFunc(d, s.stalls.Begin(stall.Pause, "a request to a service is being sent again"))
-}
+func (s forServices) Excuse(lost time.Duration) { s.commands.NoteResent(lost) }
+
+func (s forServices) StopDeadlines() (end func()) { return s.commands.AwaitService() }
 
 func (s forServices) LoseTo(cause error) { s.loseTo(cause) }
 

@@ -235,7 +235,7 @@ var lostTimeTests = map[string]func(*testing.T, *yard){
 		const attempt = 500 * time.Millisecond
 		b.begin("k", ampleBound)
 		time.Sleep(attempt)
-		forServices{b.Sandbox}.StopDeadlines(attempt)
+		forServices{b.Sandbox}.Excuse(attempt)
 		wantAtLeast(t, b.finish("k").SinceStartUs, attempt*9/10)
 	},
 	"KN-26: a hold for its own growth counts against a bound": func(t *testing.T, y *yard) {
@@ -300,9 +300,9 @@ var lostTimeTests = map[string]func(*testing.T, *yard){
 	"CN-10: the disk's peak outlasts a deletion and a pause, but not a fork": func(t *testing.T, y *yard) {
 		b := y.create(t, nil)
 		const size = 64 << 20
-		b.must(&api.ExecRequest{Target: key("k"), Script: "fallocate -l 64M /f; while ! read -t 0.01; do :; done; rm /f", KeepStdin: true, Background: true})
+		b.must(&api.ExecRequest{Target: key("k"), Script: "fallocate -l 64M /f; while read -t 0.01; (($? > 128)); do :; done; rm /f", KeepStdin: true, Background: true})
 		eventually(t, "the meter has seen the file", func() bool { return b.Disks.peak.Load() >= size })
-		check(t, b.commands.Input(t.Context(), &api.InputRequest{Command: "k", Data: []byte("\n")}))
+		check(t, b.commands.Input(t.Context(), &api.InputRequest{Command: "k", Close: true}))
 		b.attach("k")
 		equal(t, y.start(t, b.snapshot(), Options{Child: true}).Usage().PeakDiskBytes < size, true)
 		usage := b.move(y).Usage()

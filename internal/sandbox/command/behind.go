@@ -99,16 +99,6 @@ func (t *Table) NoteCopiesDropped(sessions iter.Seq[uint32], began time.Time) {
 	t.NoteLate(threads)
 }
 
-// NoteResent is for the time that a request to a service has lost. That sets nothing back, or no agent that ticks could be paused.
-// Only a command that a timer then ends is interrupted.
-func (t *Table) NoteResent(lost time.Duration) {
-	t.resent.Store(&resend{atNs: t.now(), lost: lost})
-	if lost > stall.Tolerated {
-		t.late.resentNs.Store(t.now())
-		t.late.caughtUpNs.Store(max(t.late.caughtUpNs.Load(), t.now()+int64(lost+stall.CatchUp*(lost-stall.Tolerated))))
-	}
-}
-
 // takeAlarmed returns the sessions of the late processes that an alarm has killed. Before Linux 6.15 it finds none.
 func (l *lateWork) takeAlarmed() (sessions []uint32) {
 	l.mu.Lock()

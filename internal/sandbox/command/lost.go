@@ -70,26 +70,9 @@ func (c *CommandState) noteCut() {
 	}
 }
 
-// A resend is a new attempt at a request to a service. The time of the failed attempt is charged as a hold that
-// begins with the new one, and lasts as long as the failed one did.
-type resend struct {
-	atNs int64
-	lost time.Duration
-}
-
-// uncharged returns the part of that time which a command has lost, but which the hold has not reached yet. r may be nil.
-func (r *resend) uncharged(startedNs, nowNs int64) time.Duration {
-	if r == nil {
-		return 0
-	}
-	lost := min(r.lost, time.Duration(r.atNs-startedNs))
-	return max(lost-time.Duration(max(nowNs-r.atNs, 0)), 0)
-}
-
 // stalledLocked returns what a command that has not ended has lost so far, and its bound as of now.
 func (t *Table) stalledLocked(c *command) *api.Stalled {
 	stalled, unreported := c.stalled(), t.unreportedLocked()
-	stalled.SinceStartUs += t.resent.Load().uncharged(c.StartedNs, t.now()).Microseconds()
 	stalled.TotalUs = max(stalled.SinceStartUs, unreported.LostUs)
 	stalled.ConnectionCut = stalled.ConnectionCut || unreported.ConnectionCut
 	if c.Bound != nil {

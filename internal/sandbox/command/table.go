@@ -38,8 +38,8 @@ type Table struct {
 	Tally      Tally
 	host       *Host
 	late       lateWork
-	// resent is the last time that a request to a service was sent again.
-	resent atomic.Pointer[resend]
+	// resent is the last time that requests to services have lost. mu guards it.
+	resent span
 	// waitingBodies is its part of the Host's.
 	waitingBodies atomic.Int64
 	// turns and loosening are for inTurn.

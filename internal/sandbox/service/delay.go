@@ -1,7 +1,9 @@
 package service
 
 import (
+	"bufio"
 	"bytes"
+	"errors"
 	"fmt"
 	"io"
 	"maps"
@@ -9,6 +11,7 @@ import (
 	"net/http"
 	"net/http/httputil"
 	"slices"
+	"sync"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -24,20 +27,50 @@ const (
 	beatInterval = 500 * time.Millisecond
 	// tolerated is how long a connection may take, and other bytes be held back, before that counts as a delay.
 	tolerated = time.Second
-	// toleratedBeats is the same for a stream of events. Some readers have a limit on the time between two, which comments do not renew.
+	// toleratedBeats is the same for a stream of events. Some readers have a limit on the time between two, which beats do not renew.
 	toleratedBeats = time.Minute
-	// beat is a chunk with a comment, which readers of events skip.
-	beat   = "3\r\n:\n\n\r\n"
+	// beat is a chunk with an empty line. Some readers of events, such as Google's, fail on a comment.
+	beat   = "1\r\n\n\r\n"
 	gaveUp = "a program gave up a request to a service that its host had had to send again, or whose answer it was holding back"
 
 	mcpSession = "Mcp-Session-Id"
 )
 
+// noteDelay says that the program has waited longer than it would have for the service itself.
+func (x *exchange) noteDelay() {
+	if !x.idle.Load() {
+		x.delayed.Store(true)
+	}
+}
+
 // lose says that the program has waited that long in vain, for no fault of its own.
 func (x *exchange) lose(lost time.Duration) {
-	x.delayed.Store(true)
-	x.excusedUntil = time.Now().Add(max(time.Until(x.excusedUntil), 0) + lost)
-	x.table.sandbox.StopDeadlines(time.Until(x.excusedUntil))
+	if x.noteDelay(); !x.idle.Load() {
+		x.table.sandbox.Excuse(min(lost, time.Since(x.excusedUntil)))
+	}
+}
+
+// stopDeadlines is for a wait that is no fault of the program's. It lasts until end is called.
+func (x *exchange) stopDeadlines() (end func()) {
+	if x.idle.Load() {
+		return func() {}
+	}
+	return x.table.sandbox.StopDeadlines()
+}
+
+// watchConnect stops deadlines from when a connection is late until connected is called. That may be called again.
+func (x *exchange) watchConnect() (connected func()) {
+	stopped := make(chan func(), 1)
+	late := time.AfterFunc(tolerated, func() {
+		x.lose(tolerated)
+		stopped <- x.stopDeadlines()
+	})
+	return sync.OnceFunc(func() {
+		if !late.Stop() {
+			(<-stopped)()
+			x.excusedUntil = time.Now()
+		}
+	})
 }
 
 func (t *Table) noteHarm(reason string) {
@@ -72,7 +105,7 @@ var streamHeaders = []string{
 	"Access-Control-Allow-Origin", "Access-Control-Allow-Credentials", "Access-Control-Expose-Headers",
 }
 
-// takesBeats reports whether comments can come before res's body. They cannot if res opens an MCP session, as another attempt would
+// takesBeats reports whether beats can come before res's body. They cannot if res opens an MCP session, as another attempt would
 // open another session.
 func takesBeats(res *http.Response) bool {
 	kind, _, _ := mime.ParseMediaType(res.Header.Get("Content-Type")) // a bad one is no stream
@@ -86,13 +119,14 @@ func takesBeats(res *http.Response) bool {
 func (x *exchange) holdBack(res *http.Response, answer *message) error {
 	if !takesBeats(res) {
 		if x.streaming {
-			return unreachable{fmt.Errorf("it had begun a stream of events, and now answers %q", res.Status)}
+			return noStream(res)
 		}
-		defer time.AfterFunc(tolerated, func() { x.delayed.Store(true) }).Stop()
+		defer time.AfterFunc(tolerated, x.noteDelay).Stop()
 		res.ProtoMajor, res.ProtoMinor, res.Close = 1, res.Request.ProtoMinor, true
 		return res.Write(answer)
 	}
-	defer time.AfterFunc(toleratedBeats, func() { x.delayed.Store(true) }).Stop()
+	late := time.AfterFunc(toleratedBeats, x.noteDelay)
+	defer late.Stop()
 	head := bytes.NewBufferString("HTTP/1.1 200 OK\r\nConnection: close\r\nTransfer-Encoding: chunked\r\n")
 	maps.DeleteFunc(res.Header, func(name string, _ []string) bool { return !slices.Contains(streamHeaders, name) })
 	_ = res.Header.Write(head) // to memory
@@ -100,10 +134,10 @@ func (x *exchange) holdBack(res *http.Response, answer *message) error {
 	if _, err := answer.Write(head.Bytes()); err != nil {
 		return err
 	}
-	beats, chunks := beater{x, head.Bytes()}, httputil.NewChunkedWriter(answer)
+	beats, chunks := beater{x, head.Bytes(), late}, httputil.NewChunkedWriter(answer)
 	_, err := beats.Write(nil)
 	if err == nil {
-		_, err = io.Copy(io.MultiWriter(chunks, beats), res.Body)
+		_, err = io.Copy(io.MultiWriter(chunks, beats), withoutMark(res.Body))
 	}
 	if err == nil {
 		_, err = answer.Write([]byte("0\r\n\r\n"))
@@ -114,13 +148,43 @@ func (x *exchange) holdBack(res *http.Response, answer *message) error {
 	return err
 }
 
+var errRejected = errors.New("another attempt would not help")
+
+// noStream is for an answer that cannot follow the head which the program has had.
+func noStream(res *http.Response) error {
+	err := fmt.Errorf("it had begun a stream of events, and now answers %q", res.Status)
+	if res.StatusCode/100 == 4 && res.StatusCode != http.StatusRequestTimeout && res.StatusCode != http.StatusTooManyRequests {
+		err = fmt.Errorf("%w: %w", err, errRejected)
+	}
+	return unreachable{err}
+}
+
+// withoutMark drops a leading byte order mark, which a reader would not recognize after a beat.
+func withoutMark(body io.Reader) io.Reader {
+	const mark = "\ufeff"
+	r := bufio.NewReader(body)
+	// A body repeats its error at the next read.
+	if first, _ := r.Peek(1); len(first) == 1 && first[0] == mark[0] {
+		if start, _ := r.Peek(len(mark)); string(start) == mark {
+			_, _ = r.Discard(len(mark))
+		}
+	}
+	return r
+}
+
 // A beater is told of a stream's bytes, and shows the program that some have come.
 type beater struct {
 	*exchange
 	head []byte
+	late *time.Timer
 }
 
 func (b beater) Write(data []byte) (int, error) {
+	if b.idle.Load() && bytes.ContainsRune(data, '{') { // as every message does, and no keep-alive
+		b.hadMessage = true
+		b.idle.Store(false)
+		b.late.Reset(toleratedBeats)
+	}
 	if time.Since(b.silentSince) < beatInterval {
 		return len(data), nil
 	}

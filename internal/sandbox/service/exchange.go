@@ -39,9 +39,12 @@ type exchange struct {
 	request *message
 	// delayed says that the program has waited longer than it would have for the service itself.
 	delayed atomic.Bool
+	// idle says that it is the standing stream of an MCP session, and has had no message. No program waits for it, so nothing delays it.
+	idle atomic.Bool
 	// These belong to its goroutine.
 	silentSince, excusedUntil time.Time
 	headCost                  int64
+	hadMessage                bool
 
 	// The rest is guarded by table.mu.
 	file    *os.File // nil while the sandbox is parked

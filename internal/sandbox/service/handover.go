@@ -75,6 +75,9 @@ func (t *Table) Save(ctx context.Context, leaves bool) ([]*OpenRequest, error) {
 		if !x.triedAt.IsZero() {
 			s.WaitedNs = int64(time.Since(x.triedAt))
 		}
+		if x.idle.Load() {
+			s.WaitedNs = 0
+		}
 		if !x.answering {
 			copies[&s.Request] = x.request
 		}

@@ -91,13 +91,14 @@ func (x *exchange) ask(bodyBytes int64) (*message, error) {
 			return nil, err
 		}
 		// A request can itself make a service hang up. One that does so at once, or again, is taken for that.
+		resume := func() {}
 		if _, away := errors.AsType[unreachable](err); cut || away {
-			x.lose(x.waited + delay)
-			blameless = true
+			x.lose(x.waited)
+			resume, blameless = x.stopDeadlines(), true
 		} else if breaks++; breaks == 1 && x.waited > tolerated {
 			blameless = x.delayed.Load()
-			x.lose(x.waited + delay)
-			inDoubt = true
+			x.lose(x.waited)
+			resume, inDoubt = x.stopDeadlines(), true
 		} else if inDoubt && !blameless {
 			x.delayed.Store(false)
 			inDoubt = false
@@ -107,6 +108,7 @@ func (x *exchange) ask(bodyBytes int64) (*message, error) {
 		case <-ctx.Done():
 			failingSince, delay = time.Time{}, firstRetry
 		}
+		resume()
 		resend()
 	}
 }
@@ -126,6 +128,7 @@ func (x *exchange) try(ctx context.Context, resend context.CancelFunc, bodyBytes
 	if err != nil {
 		return nil, err
 	}
+	x.idle.Store(isStanding(req) && !x.hadMessage && !x.delayed.Load())
 	name := fmt.Sprintf("%.256s", strings.ToLower((&url.URL{Host: req.Host}).Hostname())) // it outlives the try
 	t.mu.Lock()
 	x.name, x.resend, x.triedAt = name, resend, time.Now()
@@ -143,10 +146,15 @@ func (x *exchange) try(ctx context.Context, resend context.CancelFunc, bodyBytes
 	return answer, err
 }
 
+// isStanding reports whether req opens the stream on which an MCP server may send something unasked. One that resumes a stream awaits an answer.
+func isStanding(req *http.Request) bool {
+	return req.Method == http.MethodGet && req.Header.Get(mcpSession) != "" && req.Header.Get("Last-Event-Id") == ""
+}
+
 func isFinal(err error) bool {
 	_, untrusted := errors.AsType[*tls.CertificateVerificationError](err)
 	_, refused := errors.AsType[refusal](err)
-	return untrusted || refused || errors.Is(err, errLost) || errors.Is(err, ErrForbidden) || errors.Is(err, errTooLarge)
+	return untrusted || refused || errors.Is(err, errLost) || errors.Is(err, ErrForbidden) || errors.Is(err, errTooLarge) || errors.Is(err, errRejected)
 }
 
 // address turns the program's request into one for the service.
@@ -193,9 +201,9 @@ func dropHopByHop(header http.Header) {
 
 func (x *exchange) send(ctx context.Context, req *http.Request, service *api.Service) (*message, error) {
 	host := x.table.host
-	late := time.AfterFunc(tolerated, func() { x.delayed.Store(true) })
-	defer late.Stop()
-	ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{GotConn: func(httptrace.GotConnInfo) { late.Stop() }})
+	connected := x.watchConnect()
+	defer connected()
+	ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{GotConn: func(httptrace.GotConnInfo) { connected() }})
 	for host.cfg.Fenced() && ctx.Err() == nil {
 		time.Sleep(fencePoll)
 	}

@@ -104,8 +104,10 @@ func (h *Host) onReset(f func()) (forget func() bool) {
 type Sandbox interface {
 	// WakeForAnswer makes it resident, or says that it is not for now.
 	WakeForAnswer(context.Context) (resident bool)
-	// StopDeadlines keeps that much time, from now, off its commands' deadlines.
-	StopDeadlines(time.Duration)
+	// Excuse takes that much time, up to now, off its running commands' deadlines.
+	Excuse(time.Duration)
+	// StopDeadlines stops them until end is called.
+	StopDeadlines() (end func())
 	// LoseTo ends it for a panic.
 	LoseTo(cause error)
 }

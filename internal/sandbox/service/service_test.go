@@ -27,11 +27,18 @@ type program struct {
 	client *http.Client
 	// linger is for a test that leaves requests open. One that Close has cut short makes its answer, and then drops it.
 	linger time.Duration
+	// stops counts those of its deadlines that are in force.
+	stops atomic.Int32
 }
 
 func (*program) WakeForAnswer(context.Context) bool { return false }
-func (*program) StopDeadlines(time.Duration)        {}
+func (*program) Excuse(time.Duration)               {}
 func (p *program) LoseTo(cause error)               { p.t.Error(cause) }
+
+func (p *program) StopDeadlines() func() {
+	p.stops.Add(1)
+	return func() { p.stops.Add(-1) }
+}
 
 func must[T any](value T, err error) T {
 	if err != nil {
