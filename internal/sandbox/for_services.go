@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/forkyard/forkyard/api"
+	"github.com/forkyard/forkyard/internal/sandbox/command"
 	"github.com/forkyard/forkyard/internal/sandbox/egress"
 	"github.com/forkyard/forkyard/internal/sandbox/files"
 	"github.com/forkyard/forkyard/internal/sandbox/service"
@@ -40,7 +41,7 @@ type forServices struct{ *Sandbox }
 
 func (s forServices) Excuse(lost time.Duration) { s.commands.NoteResent(lost) }
 
-func (s forServices) StopDeadlines() (end func()) { return s.commands.AwaitService() }
+func (s forServices) StopDeadlines() (end func()) { return command.AwaitService(s.commands) }
 
 func (s forServices) LoseTo(cause error) { s.loseTo(cause) }
 

@@ -37,21 +37,21 @@ func (t *Table) NoteResent(lost time.Duration) {
 		attempt.fromNs = min(attempt.fromNs, t.resent.fromNs)
 	}
 	t.resent = attempt
-	t.noteLateAnswer(lost)
+	t.late.noteResent(now, lost)
 }
 
-// AwaitService stops deadlines while a service cannot be reached, until end is called.
-func (t *Table) AwaitService() (end func()) {
+// AwaitService stops t's deadlines while a service cannot be reached, until end is called.
+func AwaitService(t *Table) (end func()) {
 	began, release := time.Now(), t.Stalls.Begin(stall.Pause, "a request to a service is being sent again")
 	return func() {
 		release()
-		t.noteLateAnswer(time.Since(began))
+		t.late.noteResent(t.now(), time.Since(began))
 	}
 }
 
-func (t *Table) noteLateAnswer(lost time.Duration) {
+func (l *lateWork) noteResent(nowNs int64, lost time.Duration) {
 	if lost > stall.Tolerated {
-		t.late.resentNs.Store(t.now())
-		t.late.caughtUpNs.Store(max(t.late.caughtUpNs.Load(), t.now()+int64(lost+stall.CatchUp*(lost-stall.Tolerated))))
+		l.resentNs.Store(nowNs)
+		l.caughtUpNs.Store(max(l.caughtUpNs.Load(), nowNs+int64(lost+stall.CatchUp*(lost-stall.Tolerated))))
 	}
 }

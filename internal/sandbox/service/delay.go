@@ -45,7 +45,8 @@ func (x *exchange) noteDelay() {
 
 // lose says that the program has waited that long in vain, for no fault of its own.
 func (x *exchange) lose(lost time.Duration) {
-	if x.noteDelay(); !x.idle.Load() {
+	x.noteDelay()
+	if !x.idle.Load() {
 		x.table.sandbox.Excuse(min(lost, time.Since(x.excusedUntil)))
 	}
 }
