@@ -11,6 +11,7 @@ import (
 	"os"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strings"
 	"unicode/utf8"
 
@@ -71,7 +72,8 @@ func (s *Sandbox) isStarting(ctx context.Context) (bool, error) {
 	return info.GetLabels()[api.LabelStarting] != "", err
 }
 
-var word = regexp.MustCompile(`\w+`)
+// A variable's name is a word, or in `environment` may also have dots and dashes.
+var word, dottedWord = regexp.MustCompile(`\w+`), regexp.MustCompile(`\w[\w.-]*`)
 
 // ReadCompose has a gateway parse compose files, and sends it whichever others they name.
 func (c *Client) ReadCompose(ctx context.Context, files []string) (*api.ComposeProject, error) {
@@ -84,7 +86,7 @@ func (c *Client) ReadCompose(ctx context.Context, files []string) (*api.ComposeP
 		req.Paths = append(req.Paths, absolute)
 	}
 	for wanted := req.Paths; ; {
-		words := []string{"COMPOSE_PROFILES"}
+		words := []string{"COMPOSE_PROFILES", "COMPOSE_PROJECT_NAME"}
 		for _, name := range wanted {
 			text, err := os.ReadFile(name)
 			if errors.Is(err, fs.ErrNotExist) {
@@ -93,7 +95,7 @@ func (c *Client) ReadCompose(ctx context.Context, files []string) (*api.ComposeP
 			} else if err != nil {
 				return nil, api.Errorf(api.Invalid, "%v", err)
 			}
-			req.Files[name], words = text, append(words, word.FindAllString(string(text), -1)...)
+			req.Files[name], words = text, slices.Concat(words, word.FindAllString(string(text), -1), dottedWord.FindAllString(string(text), -1))
 		}
 		for _, name := range words {
 			if value, set := os.LookupEnv(name); set {

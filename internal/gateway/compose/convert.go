@@ -30,7 +30,7 @@ func (r *reading) convert(project *types.Project) (services []*api.ComposeServic
 		}
 		services, containers = append(services, service), append(containers, service.Container)
 	}
-	if err := cmp.Or(connect(project, containers), nameHostGateway(containers)); err != nil {
+	if err := cmp.Or(connect(project, containers), nameHostGateway(containers), r.shareBuilds(project, services)); err != nil {
 		return nil, err
 	}
 	return services, api.CheckContainers(containers)
@@ -57,14 +57,23 @@ var conditions = map[string]api.Dependency_Condition{
 	types.ServiceConditionCompletedSuccessfully: api.Dependency_COMPLETED,
 }
 
-func (r *reading) service(project *types.Project, s types.ServiceConfig) (*api.ComposeService, error) {
-	env := types.Mapping{}
+// environment lays a service's `environment` over its `env_file`s, which may use it. A name with no value there is unset.
+func (r *reading) environment(project *types.Project, s types.ServiceConfig) (types.Mapping, error) {
+	env, own := types.Mapping{}, s.Environment.Resolve(project.Environment.Resolve)
+	given := project.Environment.Clone().Merge(own.ToMapping())
 	for _, file := range s.EnvFiles {
-		if err := r.readVariables(env, file.Path, !bool(file.Required), project.Environment); err != nil {
-			return nil, ofService(s.Name, err)
+		if err := r.readVariables(env, file.Path, !bool(file.Required), given); err != nil {
+			return nil, err
 		}
 	}
-	maps.Copy(env, s.Environment.Resolve(project.Environment.Resolve).ToMapping())
+	return env.ToMappingWithEquals().OverrideBy(own).ToMapping(), nil
+}
+
+func (r *reading) service(project *types.Project, s types.ServiceConfig) (*api.ComposeService, error) {
+	env, err := r.environment(project, s)
+	if err != nil {
+		return nil, ofService(s.Name, err)
+	}
 	c := &api.Container{
 		Name: s.Name, Image: s.Image, Env: env, User: s.User, Workdir: s.WorkingDir, Hostname: s.Hostname,
 		Mounts: mountsOf(s), ShmBytes: uint64(max(s.ShmSize, 0)), Tty: s.Tty, StdinOpen: s.StdinOpen,

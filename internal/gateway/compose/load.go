@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"maps"
 	"path"
+	"reflect"
 	"regexp"
 	"slices"
 	"strings"
@@ -94,7 +95,7 @@ func (r *reading) services(ctx context.Context) ([]*api.ComposeService, error) {
 		return nil, err
 	}
 	details := types.ConfigDetails{WorkingDir: directory, Environment: env}
-	options := loader.ToOptions(&details, []func(*loader.Options){r.confine, loader.WithProfiles(strings.Split(env["COMPOSE_PROFILES"], ","))})
+	options := loader.ToOptions(&details, []func(*loader.Options){r.confine, loader.WithProfiles(strings.Fields(strings.ReplaceAll(env["COMPOSE_PROFILES"], ",", " ")))})
 	project, err := loader.ModelToProject(model, options, details)
 	if err != nil {
 		return nil, err
@@ -166,7 +167,11 @@ func (r *reading) model(ctx context.Context, from types.IncludeConfig, variables
 		return nil, nil, err
 	}
 	details.Environment.Merge(fromFiles)
-	model, err := loader.LoadModelWithContext(ctx, details, r.confine, func(o *loader.Options) { o.SkipNormalization = true })
+	model, err := loader.LoadModelWithContext(ctx, details, r.confine, func(o *loader.Options) {
+		o.SkipNormalization = true
+		named := details.Environment["COMPOSE_PROJECT_NAME"] // or else the file's `name` gives that variable
+		o.SetProjectName(cmp.Or(named, projectName), named != "")
+	})
 	if err != nil {
 		text := strings.NewReplacer(names...).Replace(err.Error())
 		if last := from.Path[len(from.Path)-1]; !strings.Contains(text, last) {
@@ -203,6 +208,9 @@ func (r *reading) withIncluded(ctx context.Context, model map[string]any, detail
 			continue // to ask for the others' files too
 		}
 		if err == nil {
+			err = checkAmendments(included, model, details.ConfigFiles)
+		}
+		if err == nil {
 			model, err = override.Merge(included, model)
 		}
 		if err == nil {
@@ -216,6 +224,28 @@ func (r *reading) withIncluded(ctx context.Context, model map[string]any, detail
 		return nil, errWanted
 	}
 	return model, nil
+}
+
+var mergeTag = regexp.MustCompile(`(?m)^[^#]*\s!(?:override|reset)\b`)
+
+// checkAmendments refuses the changes to an included service that would be misread. By now each file has been loaded by itself,
+// which has filled in the defaults of a `build` and used up the tags.
+func checkAmendments(included, model map[string]any, files []types.ConfigFile) error {
+	theirs, _ := included["services"].(map[string]any)
+	ours, _ := model["services"].(map[string]any)
+	hasTags := slices.ContainsFunc(files, func(file types.ConfigFile) bool { return mergeTag.Match(file.Content) })
+	for _, name := range slices.Sorted(maps.Keys(theirs)) {
+		was, _ := theirs[name].(map[string]any)
+		now, amended := ours[name].(map[string]any)
+		switch {
+		case !amended || reflect.DeepEqual(was, now):
+		case was["build"] != nil && now["build"] != nil && !reflect.DeepEqual(was["build"], now["build"]):
+			return unsupported("a change to the `build` of the included service %s", name)
+		case hasTags:
+			return unsupported("`!override` or `!reset` in a file that changes the included service %s", name)
+		}
+	}
+	return nil
 }
 
 // confine keeps the library from reading any file.
@@ -265,11 +295,14 @@ func (r *reading) readVariables(found types.Mapping, name string, optional bool,
 	if err != nil {
 		return err
 	}
+	unset := map[string]bool{}
 	lookUp := r.bounded(func(name string) (string, bool) {
 		if value, set := given[name]; set {
 			return value, true
 		}
-		return found.Resolve(name)
+		value, set := found.Resolve(name)
+		unset[name] = !set
+		return value, set
 	})
 	lines := slices.Collect(strings.Lines(string(text)))
 	if len(lines) > maxEnvLines {
@@ -278,7 +311,13 @@ func (r *reading) readVariables(found types.Mapping, name string, optional bool,
 	first := 0
 	for i := range lines {
 		var assigned map[string]string
-		if assigned, err = dotenv.UnmarshalWithLookup(strings.TrimPrefix(strings.Join(lines[first:i+1], ""), "\ufeff"), lookUp); err == nil {
+		assignment := strings.TrimPrefix(strings.Join(lines[first:i+1], ""), "\ufeff")
+		clear(unset)
+		if assigned, err = dotenv.UnmarshalWithLookup(assignment, lookUp); err == nil {
+			// What is quoted or escaped has not been looked up. The name may be part of a secret.
+			if slices.ContainsFunc(bareVariable.FindAllStringSubmatch(assignment, -1), func(m []string) bool { return unset[m[1]+m[2]] }) {
+				return invalid("line %d of %s uses a variable that is unset, and has no default", first+1, name)
+			}
 			maps.Copy(found, assigned)
 			first = i + 1
 		} else if r.expanded += len(lines[i]) * (i - first); r.expanded > maxExpanded { // a value may have several lines

@@ -40,7 +40,7 @@ async def read(
     paths = [os.path.abspath(path) for path in ([files] if isinstance(files, str | os.PathLike) else files)]
     request: Message = {"paths": paths, "files": {}, "missing": [], "variables": {}}
     request |= _wire.present(directory=directory and os.path.abspath(directory))
-    wanted, words = paths, {"COMPOSE_PROFILES"}
+    wanted, words = paths, {"COMPOSE_PROFILES", "COMPOSE_PROJECT_NAME"}
     while True:
         for path in wanted:
             text = texts[path] if texts and path in texts else await asyncio.to_thread(_contents, path)
@@ -48,7 +48,8 @@ async def read(
                 request["missing"].append(path)
             else:
                 request["files"][path] = _wire.encode(text)
-                words.update(re.findall(r"\w+", text.decode(errors="replace"), re.ASCII))
+                for name in r"\w+", r"\w[\w.-]*":  # `environment` may name one with dots or dashes
+                    words.update(re.findall(name, text.decode(errors="replace"), re.ASCII))
         request["variables"] = {name: variables[name] for name in words if name in variables}
         answer = await transport.call("Compose/Read", request)
         if not (wanted := answer.get("wanted", [])):
