@@ -367,7 +367,7 @@ We ran that test in twelve more guests, which were short of cores. All 28 runs t
 In two, the surviving sandbox's process of 520 MiB was stopped under ptrace after the kill, and in two more it was waiting for a page. So the host probably goes on with an offload or a park that it began during the shortage, which takes an emulated guest minutes, and the next command waits for that.
 A hang, or a regression from [the changes to the tracer](bugs/exec-during-a-stop.md), is not excluded. The same test passed on Linux 6.12 in that run, and on both kernels in the run before.
 
-The limit was left as it is. The next step is to keep the host's log when the package times out, and then to give up an offload whose shortage has ended.
+The limit was left as it is. [Two causes were later found and fixed](bugs/parks-outlive-their-shortage.md).
 
 **`test_bad_replies_for_a_neighbours_copy_of_a_file_are_not_scored` never saw its command reach the store.** It has cores of its own, but five of those guests were running on them. We infer that its `timeout 2` ended first.
 

@@ -51,8 +51,9 @@ type guard struct {
 	// counted is how much of this freeze is in Runtime.frozen.
 	counted time.Duration
 	order   []*Sandbox
-	// endStalls end the reports of this freeze to running commands.
+	// endStalls end the reports of this freeze to the sandboxes that have caused it.
 	endStalls []func()
+	sparing   sparing
 	cores     float64 // zero for all
 }
 
@@ -114,13 +115,20 @@ func (g *guard) step(private, capacity uint64) {
 		}
 		slices.SortFunc(g.order, func(x, y *Sandbox) int { return called[y].Compare(called[x]) })
 	}
+	release, waited := share < releaseBelow, time.Since(g.since)
+	if frozen && !release {
+		g.sparing.review(g, private)
+	}
 	var resident []*run
 	for _, s := range g.order {
-		if r := s.current(); r != nil {
+		switch r := s.current(); {
+		case r == nil:
+		case g.sparing.spares(s):
+			r.jail.Freeze(false)
+		default:
 			resident = append(resident, r)
 		}
 	}
-	release, waited := share < releaseBelow, time.Since(g.since)
 	for i, r := range resident {
 		crawls := waited > crawlAfter && share < crawlBelow && int(waited/crawlTurn)%len(resident) == i
 		r.jail.Freeze(!release && !crawls)
@@ -129,7 +137,8 @@ func (g *guard) step(private, capacity uint64) {
 	g.counted = waited
 	switch {
 	case release:
-		for _, end := range slices.Backward(g.endStalls) { // the host's first, or it would be in force for those to blame
+		g.sparing.end() // first, or it would be in force for those to blame
+		for _, end := range slices.Backward(g.endStalls) {
 			end()
 		}
 		*g = guard{rt: g.rt, cores: g.cores}
@@ -161,7 +170,7 @@ func (g *guard) report(private uint64) {
 			g.endStalls = append(g.endStalls, s.stalls.Begin(stall.Growth, "it has grown by more than its host had free"))
 		}
 	}
-	g.endStalls = append(g.endStalls, g.rt.stalls.Begin(stall.Host, "its host is short of memory"))
+	g.sparing.report(g.rt)
 }
 
 func (g *guard) addNewcomers() {

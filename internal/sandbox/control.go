@@ -27,6 +27,8 @@ type Activity struct {
 	Parked, Waking, InCall bool
 	// Blocked says that its calls wait for a capture, or for a wake while the store or the disk is slow.
 	Blocked bool
+	// Connected says that a caller has a connection to one of its ports, which a park would reset.
+	Connected bool
 	// LastCall is when its last call ended, and ResidentSince when it last started or woke.
 	LastCall, ResidentSince time.Time
 	Priority                jail.Priority
@@ -58,7 +60,7 @@ func (s *Sandbox) Activity() Activity {
 		a.DemandAt = demand.at
 	}
 	if s.run != nil {
-		a.Priority = s.run.jail.Priority()
+		a.Priority, a.Connected = s.run.jail.Priority(), s.run.jail.Network().Inbound() > 0
 	}
 	return a
 }

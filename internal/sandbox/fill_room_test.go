@@ -9,6 +9,12 @@ import (
 )
 
 func TestTheCopyOfASparseFileWaitsForRoom(t *testing.T) {
+	t.Run("AtItsFirstChange", func(t *testing.T) { copyWaitsForRoom(t, "true") })
+	// Its fill then holds a lock that siblings share.
+	t.Run("AfterItsAttributes", func(t *testing.T) { copyWaitsForRoom(t, "chmod 600 /sparse") })
+}
+
+func copyWaitsForRoom(t *testing.T, first string) {
 	var fits atomic.Bool
 	var asked atomic.Int64
 	y := newYard(t).another(t, 1<<30, Config{WriteFits: func(*Sandbox, uint64, uint64) bool {
@@ -28,10 +34,14 @@ func TestTheCopyOfASparseFileWaitsForRoom(t *testing.T) {
 		}
 	}
 
-	b := y.start(t, saved, Options{Child: true})
-	b.must(&api.ExecRequest{Target: key("writer"), Background: true, Script: ": 1<>/sparse && echo opened >/done"})
-	awaitAsking(b)
-	// It can be moved meanwhile, and then waits again.
+	siblings := []box{y.start(t, saved, Options{Child: true}), y.start(t, saved, Options{Child: true})}
+	for _, b := range siblings {
+		b.sh(first)
+		b.must(&api.ExecRequest{Target: key("writer"), Background: true, Script: ": 1<>/sparse && echo opened >/done"})
+		awaitAsking(b)
+	}
+	// The second can be moved meanwhile, and then waits again.
+	b := siblings[1]
 	for range 3 {
 		if err := b.Park(t.Context()); err != nil {
 			t.Fatal(err)
@@ -42,7 +52,9 @@ func TestTheCopyOfASparseFileWaitsForRoom(t *testing.T) {
 		awaitAsking(b)
 	}
 	fits.Store(true)
-	b.attach("writer")
-	equal(t, b.sh("cat /done"), "opened\n")
-	equal(t, b.sh(show), want)
+	for _, b := range siblings {
+		b.attach("writer")
+		equal(t, b.sh("cat /done"), "opened\n")
+		equal(t, b.sh(show), want)
+	}
 }

@@ -11,6 +11,9 @@ The thread that waits for the copy cannot stop, and a pause may be what makes ro
 
 **A wrong guess.** Admitting each part alone would let all twelve copy a little and then wait. None could finish, and each would have to give up its work to be moved.
 
-**What is left.** A thread that is stopped five times while it waits for one copy, without being moved, then makes that copy unadmitted.
+**A second one.** The first fix let a copy wait while it held the original's lock, as it does once any sibling has changed the file's attributes. Siblings that wait for that lock cannot be stopped, so the host could move nobody,
+and eleven of twelve calls were still waiting after two minutes. Such a copy is now admitted as its file is opened, before it takes the lock.
+
+**What is left.** A copy that begins with `truncate`, or that replaces a failed clone, can still wait under that lock, for up to two minutes. A thread that is stopped five times while it waits for one copy, without being moved, then makes that copy unadmitted.
 
 **Tests.** `TestTheCopyOfASparseFileWaitsForRoom`.

@@ -237,7 +237,13 @@ func TestAKillByTheMachineIsALoss(t *testing.T) {
 
 // A limit above the host is lowered, as a pod's might be. Each sandbox is far below its own.
 func TestAKillAtAnOuterLimitIsALoss(t *testing.T) {
-	server, neighbour := create(t, nil), create(t, nil)
+	// The neighbour is a fork. As one of the server's family, its command would wait for the server to be parked, and nobody be killed.
+	server := create(t, nil)
+	saved, err := server.Snapshot(patiently(t))
+	check(t, err)
+	forks, err := saved.Fork(patiently(t), 1, client.Options{Labels: map[string]string{"test": t.Name()}, Queue: patience})
+	check(t, err)
+	neighbour := forks[0]
 	sh(t, server, hold(600))
 	onGuest(t, "systemctl set-property --runtime forkyard-host MemoryMax=1100M")
 	defer onGuest(t, "systemctl set-property --runtime forkyard-host MemoryMax=infinity")

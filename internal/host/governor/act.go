@@ -61,6 +61,11 @@ func (l *loop) carryOut(plan policy.Plan, members []*member) {
 		case policy.Release:
 			countAction(action, outcomeDone)
 			m.setHold(nil)
+		case policy.CallOff:
+			if callOff := m.callOffPark.Load(); callOff != nil {
+				countAction(action, outcomeDone)
+				(*callOff)()
+			}
 		case policy.SetPriority:
 			countAction(action, outcomeDone)
 			m.Resources.SetPriority(priorities[action.Priority])
@@ -160,7 +165,13 @@ func (g *Governor) do(ctx context.Context, m *member, action policy.Action) (don
 // parkBusy also notes a refusal. Whoever stood still meanwhile did so for that, whatever its own growth (rule 13).
 func (g *Governor) parkBusy(m *member) error {
 	blamed, frozen := m.Resources.CauseOf(sandbox.MemoryShortage) == stall.Growth, g.runtime.Frozen()
-	err := m.Park(g.life)
+	ctx, callOff := context.WithCancel(g.life)
+	defer callOff()
+	m.callOffPark.Store(&callOff)
+	err := m.Park(ctx)
+	if ctx.Err() != nil { // which says nothing of the sandbox
+		return err
+	}
 	refused := api.KindOf(err) == api.Uncapturable
 	if !m.uncapturable.Swap(refused) {
 		m.blamed.Store(blamed)

@@ -2,6 +2,7 @@ package governor
 
 import (
 	"bytes"
+	"context"
 	"encoding/json"
 	"log/slog"
 	"os"
@@ -57,6 +58,8 @@ type member struct {
 	changed atomic.Bool
 	// uncapturable is as policy.Sandbox has it. blamed says that its own growth had spent the memory when that became so.
 	uncapturable, blamed atomic.Bool
+	// callOffPark ends its last ParkBusy.
+	callOffPark atomic.Pointer[context.CancelFunc]
 	// kept is the written memory that its last offload left.
 	kept atomic.Uint64
 	// These are as policy.Sandbox has them, as of the last measurement of the disk.
@@ -249,7 +252,7 @@ func (l *loop) sampleActivity(m *member) {
 	s.ResidentSince = since
 	s.Waking = activity.Waking
 	s.Blocked = activity.Blocked || s.Stopped || m.wakesQueued.Load() > 0
-	s.InCall = activity.InCall
+	s.InCall, s.Connected = activity.InCall, activity.Connected
 	s.Hindered = activity.Hindered
 	s.Commands = m.Stalls().Commands()
 	s.Demand = activity.Demand

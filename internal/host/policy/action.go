@@ -46,6 +46,8 @@ const (
 	Hold
 	// Release undoes Hold.
 	Release
+	// CallOff ends the sandbox's ParkBusy, which leaves it running.
+	CallOff
 	// SetPriority changes how it competes for cores.
 	SetPriority
 
@@ -70,7 +72,7 @@ const (
 var verbNames = [verbCount]string{
 	DropCache: "drop_cache", WriteBack: "write_back", DropNames: "drop_names", Offload: "offload",
 	ParkIdle: "park_idle", ParkBusy: "park_busy", Displace: "displace", End: "end",
-	Hold: "hold", Release: "release", SetPriority: "set_priority",
+	Hold: "hold", Release: "release", CallOff: "call_off", SetPriority: "set_priority",
 	YieldCache: "yield_cache", DropCopies: "drop_copies", DropUnused: "drop_unused", DropFiles: "drop_files",
 	DropIdleFamily: "drop_idle_family", ReclaimNames: "reclaim_names",
 }

@@ -16,6 +16,8 @@ type cpuHistory struct {
 	refused  float64
 	// commands counts those that it has begun, fading likewise.
 	commands float64
+	// unattended is for how long it has waited for cores well after its last call, fading over a Window. hindered is as last sampled.
+	unattended, hindered time.Duration
 }
 
 // isQuick reports whether a sandbox's commands have lately used little CPU. That holds for one that has just started, or has rested.
@@ -26,7 +28,7 @@ func (p *Policy) isQuick(id ID) bool {
 }
 
 func (st *step) prioritise(elapsed time.Duration) {
-	kept, lowered := fade(elapsed, st.settings.CPUWindow), st.givingWay()
+	kept, keptLately, lowered := fade(elapsed, st.settings.CPUWindow), fade(elapsed, st.settings.Window), st.givingWay()
 	for i := range st.sample.Sandboxes {
 		s := &st.sample.Sandboxes[i]
 		h := &st.history[s.ID].cpu
@@ -35,6 +37,11 @@ func (st *step) prioritise(elapsed time.Duration) {
 		h.recent = min(time.Duration(kept*float64(h.recent))+max(s.CPU-h.total, 0), 2*burst)
 		h.refused = kept*h.refused + float64(less(s.RefusedForks, h.refusals))
 		h.commands *= kept
+		h.unattended = time.Duration(keptLately * float64(h.unattended))
+		if st.idleFor(s) > st.settings.GrowthPause {
+			h.unattended += min(s.Hindered-h.hindered, st.settings.Window)
+		}
+		h.hindered = s.Hindered
 		h.total = max(h.total, s.CPU)
 		h.refusals = s.RefusedForks
 

@@ -15,9 +15,14 @@ func (st *step) givingWay() map[ID]bool {
 		return nil
 	}
 	var slow []*request
+	lowered := map[ID]bool{}
 	for i := range st.sample.Sandboxes {
 		id := st.sample.Sandboxes[i].ID
 		holders := st.history[id].slots.holders
+		// A job that nobody waits for must not outweigh the commands that have given way.
+		if len(holders) == 0 && !st.sample.Sandboxes[i].InCall && st.history[id].cpu.unattended > st.settings.Window/4 {
+			lowered[id] = true
+		}
 		// A command that has only waited for long takes nothing from others.
 		if len(holders) > 0 && st.sample.Now-holders[len(holders)-1].grantedAt >= st.settings.QuickTime && !st.isQuick(id) {
 			slow = append(slow, holders[0])
@@ -25,7 +30,7 @@ func (st *step) givingWay() map[ID]bool {
 	}
 	// As in the queue, those come first whose commands have taken longest in all.
 	slices.SortStableFunc(slow, func(a, b *request) int { return cmp.Compare(a.since, b.since) })
-	lowered, room := map[ID]bool{}, st.settings.FavouredShare*float64(st.sample.Cores)
+	room := st.settings.FavouredShare * float64(st.sample.Cores)
 	for _, r := range slow {
 		// One that wants very many cores would take too much from the others.
 		if demand := st.history[r.Sandbox].slots.demand; room > 0 && demand <= 2*max(room, 1) {

@@ -17,6 +17,8 @@ type family struct {
 	isGuess bool
 	// needed is what its commands have added, if that counts for anything.
 	needed byText[uint64]
+	// largest is the most private memory that a member has been seen to have.
+	largest uint64
 	// seen is the last sample that had a member.
 	seen time.Duration
 }
@@ -198,7 +200,7 @@ func (p *Policy) settleGrowth() {
 	for i := range p.sample.Sandboxes {
 		s := &p.sample.Sandboxes[i]
 		if h := p.history[s.ID]; h.growth.family != nil {
-			h.growth.family.seen = now
+			h.growth.family.seen, h.growth.family.largest = now, max(h.growth.family.largest, s.Private)
 			if h.commands > 0 || now < h.growth.until {
 				p.followGrowth(s, h)
 			}

@@ -37,6 +37,9 @@ type memoryState struct {
 	spentUntil time.Duration
 	// roomAt is when pinned memory was last not Critical, and ranAt when sandboxes were last not mostly frozen for that.
 	roomAt, ranAt time.Duration
+	// A sandbox that has less than small is so beside the large ones. smallOnesAreFew says that memory is short, but not for those.
+	small           uint64
+	smallOnesAreFew bool
 	// evicting says that a park, or a move to storage, is under way.
 	evicting bool
 }
@@ -78,6 +81,10 @@ func (p *Policy) readMemory(previous Sample) {
 	if calls >= p.sample.Cores {
 		state.busyUntil = now + p.settings.Window
 	}
+	state.small, state.smallOnesAreFew = max(largest, state.typical)/16, p.overfull() || m.Private > p.ofCapacity(Low)
+	if state.smallOnesAreFew {
+		state.smallOnesAreFew = p.heldBySmallOnes() < max(m.Private, p.ofCapacity(Low))/4
+	}
 	state.perSandbox = (m.SharedInUse + activeBytes) / max(active, 1)
 
 	// The reserve gives way to one large sandbox, which could otherwise never reach its own limit.
@@ -93,6 +100,22 @@ func (p *Policy) readMemory(previous Sample) {
 	if state.roomAt == now || state.stall < 0.5 {
 		state.ranAt = now
 	}
+}
+
+func (p *Policy) heldBySmallOnes() (bytes uint64) {
+	for i := range p.sample.Sandboxes {
+		if s := &p.sample.Sandboxes[i]; s.Private < p.memory.small {
+			bytes += s.Private
+		}
+	}
+	return bytes
+}
+
+// isSpared reports whether a sandbox is small on a host that large ones have filled. Its family has run commands, and none of
+// it has been seen to be large. Parking it would hardly help, and it takes nothing to speak of from those that wait for a turn.
+func (p *Policy) isSpared(id ID) bool {
+	f := p.historyOf(id).growth.family
+	return p.memory.smallOnesAreFew && f != nil && !f.isGuess && max(f.largest, f.growth) < p.memory.small
 }
 
 func (p *Policy) hysteresis() uint64 {
@@ -182,6 +205,9 @@ func (st *step) park() {
 	wanted, forTurns, waitingSince := st.wanted()
 	wanted += st.wantedForGrowth()
 	st.urgent = st.overfull() || st.pinned()+wanted > st.ofCapacity(High)
+	if st.count[ParkBusy] > 0 && st.pinned()+wanted <= st.ofCapacity(High) {
+		st.callOffParks()
+	}
 	if st.pinned()+wanted > st.ofCapacity(Low) {
 		st.parkIdle(st.pinned() + wanted + st.hysteresis() - st.ofCapacity(Low))
 	}
@@ -208,6 +234,17 @@ func (st *step) park() {
 	}
 }
 
+// callOffParks is for a shortage that has ended. It lets a quick park end, as only the wake that follows can hide its stop.
+func (st *step) callOffParks() {
+	for i := range st.sample.Sandboxes {
+		s := &st.sample.Sandboxes[i]
+		if run := &st.history[s.ID].run; s.Acting == ParkBusy && (s.InCall || s.Queued) && st.sample.Now-run.tried[ParkBusy].began > st.patience() {
+			run.tried[ParkBusy].began = st.sample.Now
+			st.plan.Actions = append(st.plan.Actions, Action{Verb: CallOff, Sandbox: s.ID, Why: RoomAgain})
+		}
+	}
+}
+
 // idleByWorth returns the sandboxes that may be parked as idle. The larger and the longer idle come first.
 func (st *step) idleByWorth() []*Sandbox {
 	idle := st.candidates(func(s *Sandbox) bool {
@@ -225,7 +262,9 @@ func (st *step) parkIdle(need uint64) {
 		if st.freeing >= need {
 			return
 		}
-		st.evict(s, ParkIdle)
+		if !st.isSpared(s.ID) {
+			st.evict(s, ParkIdle)
+		}
 	}
 }
 
@@ -237,6 +276,7 @@ func (st *step) parkBusy(forTurns uint64, waited time.Duration) {
 		turnIsOver
 		small // it has probably only just come back, and waits for its turn
 		inItsTurn
+		connected
 		refuses
 	)
 	class := func(s *Sandbox) int {
@@ -247,13 +287,15 @@ func (st *step) parkBusy(forTurns uint64, waited time.Duration) {
 			return inItsTurn
 		case s.Private < st.settings.MinOffload:
 			return small
+		case s.Connected && !s.InCall:
+			return connected
 		case s.InCall:
 			return turnIsOver
 		}
 		return betweenCalls
 	}
 	busy := st.candidates(func(s *Sandbox) bool {
-		return !s.Parked && s.Private >= st.settings.MinPark && !st.triedLately(s, ParkBusy)
+		return !s.Parked && s.Private >= st.settings.MinPark && !st.triedLately(s, ParkBusy) && !st.isSpared(s.ID)
 	})
 	slices.SortStableFunc(busy, func(a, b *Sandbox) int {
 		byAge := cmp.Compare(st.history[a.ID].turn.began, st.history[b.ID].turn.began)
@@ -269,7 +311,7 @@ func (st *step) parkBusy(forTurns uint64, waited time.Duration) {
 	for i, s := range busy {
 		need := spent
 		// A command that is parked loses time, so it has a while to end by itself.
-		if class(s) == betweenCalls || class(s) == turnIsOver && waited >= st.settings.Turn {
+		if class(s) == betweenCalls || (class(s) == turnIsOver || class(s) == connected) && waited >= st.settings.Turn {
 			need = max(need, forTurns)
 		}
 		// Unless it is in somebody's way one goes on, whatever it holds.
@@ -277,10 +319,26 @@ func (st *step) parkBusy(forTurns uint64, waited time.Duration) {
 		if st.freeing >= need || last && !st.anyUncapturable(s) {
 			return
 		}
+		if class(s) == connected && st.offloadInstead(s) {
+			continue
+		}
 		if !st.evict(s, ParkBusy) && st.count[ParkBusy]+st.count[Displace] > 0 {
 			return // it is next, when a worker is free
 		}
 	}
+}
+
+// offloadInstead reports whether a sandbox need not be parked, as an offload has begun or is next. That keeps its connections.
+func (st *step) offloadInstead(s *Sandbox) bool {
+	if s.Offloadable < s.Private/2 || st.triedLately(s, Offload) || !st.diskFits(s.Offloadable) {
+		return false
+	}
+	if st.count[Offload] < st.workers() {
+		st.start(s, Offload, PinnedMemory)
+	} else {
+		st.freeing += s.Offloadable
+	}
+	return true
 }
 
 // evict parks a sandbox for its memory, or if the disk has no room for that moves it to storage. It reports whether

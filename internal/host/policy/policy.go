@@ -83,10 +83,10 @@ type runHistory struct {
 	filesWritten uint64
 }
 
-// An attempt is when an action was last under way, and which of the sandbox's calls it followed.
+// An attempt is when an action began and was last under way, and which of the sandbox's calls it followed.
 type attempt struct {
-	made     bool
-	at, call time.Duration
+	made            bool
+	began, at, call time.Duration
 }
 
 // New returns a Policy. It grants nothing before its first Step.
@@ -263,7 +263,7 @@ func (st *step) account(s *Sandbox, verb Verb) {
 // start plans a slow action.
 func (st *step) start(s *Sandbox, verb Verb, why Reason) {
 	st.account(s, verb)
-	st.history[s.ID].run.tried[verb] = attempt{made: true, at: st.sample.Now, call: s.LastCall}
+	st.history[s.ID].run.tried[verb] = attempt{made: true, began: st.sample.Now, at: st.sample.Now, call: s.LastCall}
 	st.plan.Actions = append(st.plan.Actions, Action{Verb: verb, Sandbox: s.ID, Why: why})
 }
 

@@ -71,6 +71,8 @@ type Sandbox struct {
 	Waking bool
 	// Blocked says that its calls wait for a capture or for the store, and so use no core. Stopped says that they wait for a pause to be saved.
 	Blocked, Stopped bool
+	// Connected says that a caller has a connection to one of its ports, which a park would reset.
+	Connected bool
 	// InCall says that a call is under way, and Queued that one waits to begin. LastCall is when the last one ended.
 	InCall, Queued bool
 	LastCall       time.Duration

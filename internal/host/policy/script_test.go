@@ -150,7 +150,7 @@ func (s *script) sandbox(t *testing.T, args []datadriven.CmdArg) {
 	idle, refused, weight, parked := s.host.Now-b.LastCall, int(b.RefusedForks), int(b.Weight), b.Parked
 	scan(t, args[1:], map[string]any{
 		"private": &b.Private, "written": &b.Offloadable, "cached": &b.Cached, "files": &b.Files, "local": &b.Local, "taken": &b.Taken, "dirty": &b.Dirty,
-		"in-call": &b.InCall, "parked": &b.Parked, "sparse": &b.WantsCompaction, "idle": &idle,
+		"in-call": &b.InCall, "connected": &b.Connected, "hindered": &b.Hindered, "parked": &b.Parked, "sparse": &b.WantsCompaction, "idle": &idle,
 		"cpu": &b.CPU, "weight": &weight, "refused-forks": &refused, "many-threads": &b.ManyThreads,
 		"commands": &b.Commands, "demand": &b.Demand,
 	})
@@ -209,7 +209,7 @@ func (s *script) apply(a Action) {
 	case SetPriority:
 		s.find(a.Sandbox).Priority = a.Priority
 		fmt.Fprint(&s.out, " to ", []string{"normal", "lowered", "background", "throttled"}[a.Priority])
-	case DropCache: // it takes no time to speak of
+	case DropCache, CallOff: // it takes no time to speak of
 	default:
 		s.find(a.Sandbox).Acting = a.Verb
 	}

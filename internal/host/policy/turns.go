@@ -49,7 +49,7 @@ func (p *Policy) noteSize(bytes uint64) {
 // expected is the memory that a Command's or a Wake's sandbox will hold. It comes back with little, as its pages are on
 // the disk or in the store, so on an overfull host it is taken to grow as it has before, or as others have.
 func (p *Policy) expected(r *request) uint64 {
-	if !p.overfull() {
+	if !p.overfull() || p.isSpared(r.Sandbox) {
 		return r.Bytes
 	}
 	return max(r.Bytes, p.historyOf(r.Sandbox).evictedBytes, p.memory.typical)
@@ -66,6 +66,10 @@ func (p *Policy) need(r *request) uint64 {
 // judgeTurn judges a Command, a Wake or a Resume by memory. ahead is why an earlier one waits, if any does.
 func (p *Policy) judgeTurn(now time.Duration, r *request, ahead Reason) Reason {
 	if r.Kind == Command && !p.overfull() {
+		return NoReason
+	}
+	// The guard lets such sandboxes run too.
+	if r.Kind != Resume && p.isSpared(r.Sandbox) && p.sample.Memory.Private < p.sample.Memory.Ceiling {
 		return NoReason
 	}
 	spent := p.sample.Memory.Private > p.ofCapacity(Critical)

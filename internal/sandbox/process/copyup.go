@@ -51,6 +51,9 @@ func ServeCopyUp(up CopyUp, answer func(unix.Errno)) {
 		return
 	}
 	s := found.(*Sandbox)
+	if up.Sparse && !up.Seeking && !s.admitFillAhead(up, answer) {
+		return
+	}
 	held := s.holdOn(ino, func(other *Sandbox) bool { return other.circle == s.circle })
 	var unprepared *os.File
 	if up.Sparse {

@@ -81,8 +81,11 @@ func (s *store) stages() bool {
 	return stages
 }
 
-// reserve waits for room to buffer size bytes.
+// reserve waits for room to buffer size bytes. A capture that has been called off gets none, though its writers free theirs at once.
 func (s *store) reserve(size int64) error {
+	if s.ctx.Err() != nil {
+		return context.Cause(s.ctx)
+	}
 	for i, room := range []*semaphore.Weighted{s.buffered, allBuffered} {
 		if room.TryAcquire(size) {
 			continue

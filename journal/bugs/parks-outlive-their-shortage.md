@@ -1,0 +1,18 @@
+# A command waits for a park that nobody needs any more
+
+**Ids.** J-7, T-5. **Found** by CI on 3ef53f4, where `TestAKillAtAnOuterLimitIsALoss` [waited four minutes for a command](../flaky-tests.md#two-failures-of-ci-on-3ef53f4). Two causes are fixed. That run left no log, so it is not proved that they were its causes.
+
+**How it showed.** After the kernel had killed one of two sandboxes, the other's process of 520 MiB was stopped under ptrace, and its next command waited. We recorded the host's samples in eight runs of the test, in an emulated guest that was short of cores.
+In several, the host began to park the survivor as idle just before its next command came. In one, a wake had it parked while busy, which took 10 s. None took over 64 s.
+
+**Causes.**
+- A call calls an idle park off. But the loop that copies memory asked its context only when its buffers were full, and once called off its writers emptied those at once. So it read all the rest, while the call waited.
+- A busy park ran under the governor's own context, and so went on after the shortage had ended.
+
+**Fix.** The loop checks its context for each MiB. The policy calls off a busy park that has taken 8 s, if a call waits for it and memory is no longer short.
+A quicker park is left to end, as its wake hides the stop from the program. One that is called off cannot hide it, so it interrupts if a timer was due.
+
+**A change to the test.** Since [growth is measured on a calm host](growth-is-forgotten.md), the neighbour's command sometimes waited for its relative to be parked, and nobody was killed: one run of six.
+The neighbour is now a fork, and so of another family, which is admitted at once as before. Its sizes, limits and checks are the same.
+
+**Tests.** `TestACaptureThatIsCalledOffReadsNoMoreMemory`, and `testdata/scripts/park-called-off` in `TestScripts`.
