@@ -293,6 +293,13 @@ func (g *Gateway) Collect(ctx context.Context, req *api.CollectRequest) (*api.Co
 		_, err := g.onceDone(ctx, "hold collection", strconv.FormatBool(req.Hold), req.Key, func(once string) error {
 			return g.ledger.HoldCollection(ctx, req.Hold, once)
 		})
+		if err == nil && req.Hold {
+			waiting, cancel := context.WithTimeout(ctx, holdPatience)
+			defer cancel()
+			for _, s := range g.janitors() {
+				_, _ = g.dialer.Janitor(s.Address).Collect(waiting, req) // one that is down or stuck must not keep the hold from the operator
+			}
+		}
 		return &api.CollectResponse{Held: req.Hold}, err
 	}
 	return askJanitor(ctx, g, apiconnect.JanitorClient.Collect, req)

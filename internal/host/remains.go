@@ -278,7 +278,7 @@ func (h *Host) salvage(ctx context.Context, b bequest) error {
 
 func (h *Host) storeSalvage(ctx context.Context, b bequest, capture *sandbox.Capture) error {
 	record, err := h.awaitingSalvage(ctx, b)
-	if err = cmp.Or(err, h.snapshotRefusal()); err != nil {
+	if err = cmp.Or(err, h.storageRefusal()); err != nil {
 		return err
 	}
 	if h.self.NeedsReservations() || h.reservedAsOf.Load() == nil {

@@ -107,7 +107,7 @@ func (h *Host) unlockUnused(b *box) {
 
 // saveUnaskedLocked makes the sandbox's present state its saved one, under no name.
 func (h *Host) saveUnaskedLocked(ctx context.Context, callOff func(), b *box, unasked *sandbox.Unasked, yields bool) error {
-	if err := cmp.Or(h.mayUseRecords(ctx), h.snapshotRefusal()); err != nil {
+	if err := cmp.Or(h.mayUseRecords(ctx), h.storageRefusal(), h.ledger.Space.CheckPeriodicSave()); err != nil {
 		return err
 	}
 	up, err := h.saves.Begin(ctx, save.Options{Movable: true})

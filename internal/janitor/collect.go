@@ -100,10 +100,16 @@ func (j *Janitor) sweep(ctx context.Context, packs listing, res *api.CollectResp
 		var names []string
 		var bytes uint64
 		for _, id := range some {
-			deleted[id], names, bytes = packs[id], append(names, packs[id].Name), bytes+uint64(packs[id].Size)
+			names, bytes = append(names, packs[id].Name), bytes+uint64(packs[id].Size)
+		}
+		if err = j.deleteUnlessHeld(ctx, names); errors.Is(err, errHeld) {
+			break
+		}
+		for _, id := range some {
+			deleted[id] = packs[id]
 			delete(packs, id)
 		}
-		if err = blob.DeleteAll(ctx, j.store, names); err == nil {
+		if err == nil {
 			res.DeletedPacks, res.DeletedBytes = res.DeletedPacks+uint64(len(some)), res.DeletedBytes+bytes
 		}
 		if garbage = garbage[len(some):]; time.Since(began) < recheckInterval {
@@ -114,10 +120,23 @@ func (j *Janitor) sweep(ctx context.Context, packs listing, res *api.CollectResp
 	}
 	if notes = needlessMoves(notes, roots); err == nil && len(notes) > 0 {
 		if err = j.checkEra(ctx, first); err == nil {
-			err = blob.DeleteAll(ctx, j.store, notes)
+			err = j.deleteUnlessHeld(ctx, notes)
 		}
 	}
 	return deleted, cmp.Or(context.Cause(ctx), err)
+}
+
+// deleteUnlessHeld is one round. Whoever copies the store under a hold takes an object that vanishes for a fault, even if it was garbage.
+func (j *Janitor) deleteUnlessHeld(ctx context.Context, names []string) error {
+	j.deleting.RLock()
+	defer j.deleting.RUnlock()
+	switch m, err := j.ledger.Guard.GetStoreMark(ctx); {
+	case err != nil:
+		return err
+	case m.Held:
+		return errHeld
+	}
+	return blob.DeleteAll(ctx, j.store, names)
 }
 
 // stopWithoutEtcd calls stop once etcd has been away for a term, as it is in a restore. A deletion that the store

@@ -45,7 +45,7 @@ func (j *Janitor) noteRefusals(context.Context) error {
 	if j.ledger.Space.Crowded() {
 		r.waits.Add(since)
 	}
-	if j.storeInUse.Load() || j.stranded() && !slices.ContainsFunc(j.members.List(), reachesTheStore) {
+	if j.storeInUse.Load() || (j.stranded() || j.wrongStore.Load()) && !slices.ContainsFunc(j.members.List(), reachesTheStore) {
 		r.storeAway.Add(since.Add(-storeNoticed))
 	}
 	suspected := map[ledger.IncarnationID]*ledger.Waits{}
@@ -59,7 +59,7 @@ func (j *Janitor) noteRefusals(context.Context) error {
 }
 
 func reachesTheStore(s ledger.Status) bool {
-	return s.Role == ledger.Host && s.State == ledger.Live && !s.Load.GetStranded()
+	return s.Role == ledger.Host && s.State == ledger.Live && !s.Load.GetStranded() && !s.Load.GetStoreUnchecked()
 }
 
 func (r *refusals) of(host ledger.IncarnationID) *ledger.Waits {
@@ -90,6 +90,9 @@ type snapshotsClock struct {
 func (j *Janitor) storeServes(ctx context.Context) bool {
 	if since := j.strandedSince.Load(); since != nil {
 		return time.Since(*since) > 2*storeNoticed && slices.ContainsFunc(j.members.List(), reachesTheStore)
+	}
+	if j.wrongStore.Load() || j.storeUnchecked.Load() { // another bucket answers too
+		return slices.ContainsFunc(j.members.List(), reachesTheStore)
 	}
 	return blob.Probe(ctx, j.store) == nil
 }

@@ -101,6 +101,8 @@ type Janitor struct {
 	partBytes uint64
 	// parallelRoots is how many roots are read or rewritten at once.
 	parallelRoots int
+	// deleting is shared by the rounds of deletions that are under way.
+	deleting sync.RWMutex
 	// compacting is a lock that a caller can give up waiting for.
 	compacting chan struct{}
 	ever       written
@@ -182,6 +184,7 @@ func (j *Janitor) Run(parent context.Context) error {
 		compact := (&history{ledger: j.ledger}).checkedStep
 		stop(j.repeat(ctx, chore{name: "compacting history", interval: historyInterval, do: compact, onlyFirst: true, freesEtcd: true}))
 	})
+	every("relieving etcd", expiryInterval, 0, j.ledger.Space.Reliever())
 	every("etcd's files", probeInterval, 0, j.ledger.CheckEtcdFiles)
 	ifFirst("sweeping terms", historyInterval, 0, j.sweepTerms())
 	ifFirst("marking the store", markInterval, 0, j.markOnDemand)

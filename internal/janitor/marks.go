@@ -73,7 +73,7 @@ func (j *Janitor) raiseMark(ctx context.Context, m ledger.Marks) (ledger.Marks, 
 	// Each host leaves a witness, so there may be a thousand.
 	needless := j.ledger.Guard.NeedlessWitnesses(m)
 	for _, name := range m.Names {
-		if ledger.IsCount(name) {
+		if ledger.IsSuperseded(name) {
 			needless = append(needless, name)
 		}
 	}

@@ -93,7 +93,11 @@ func (l *Ledger) CommitEach(ctx context.Context, commits []Commit) []error {
 			grouped = append(grouped, ch)
 		}
 	}
-	for _, r := range slices.Concat(l.conn.submit(ctx, plain...), l.submitToGroups(ctx, grouped)) {
+	requests := l.conn.submit(ctx, plain...)
+	if len(grouped) > 0 {
+		l.Space.awaitRelief(ctx)
+	}
+	for _, r := range slices.Concat(requests, l.submitToGroups(ctx, grouped)) {
 		wait, i := l.conn.wait, which[r.change]
 		if len(r.members) > 0 {
 			wait = l.waitForGroup

@@ -66,7 +66,7 @@ func newLedger(store kv.Store) *Ledger {
 	l := &Ledger{
 		Space:    space,
 		Keys:     &IdempotencyKeys{conn: conn, space: space},
-		Guard:    &StoreGuard{conn: conn},
+		Guard:    &StoreGuard{conn: conn, space: space},
 		Uploads:  &Uploads{conn: conn},
 		Accounts: &Accounts{conn: conn},
 		conn:     conn,

@@ -14,7 +14,7 @@ import (
 )
 
 // At its quota etcd refuses every write, renewals and our deletions too, so all hosts freeze. And each change to a record
-// keeps another version of it in etcd's history, for minutes. So new records are refused above a third of the quota,
+// keeps another version of it in etcd's history, for minutes. So new or larger records are refused above a third of the quota,
 // and other changes above two thirds. The last third is for pausing everything.
 //
 // Every record is written by Commit or Fork, which enforce that. What a commit may use follows from what it does to its
@@ -41,7 +41,7 @@ const (
 func (c *Commit) need() need {
 	least := always
 	for _, r := range c.Put {
-		if s, ok := r.(*Sandbox); r.revision() == 0 {
+		if s, ok := r.(*Sandbox); r.revision() == 0 || ok && !s.mustChange() && s.grows() {
 			least = newRecords
 		} else if !ok || !s.mustChange() {
 			least = min(least, rewrites)
@@ -55,7 +55,8 @@ func (c *Commit) need() need {
 func (s *Sandbox) mustChange() bool {
 	was := s.was
 	return s.Paused() && (!was.Paused() || was.Displaced && !s.Displaced || s.OnHold && !was.OnHold) ||
-		s.Failed != nil && was.Failed == nil || s.Destroyed && !was.Destroyed || was.Starting && !s.Starting
+		s.Failed != nil && was.Failed == nil || s.Destroyed && !was.Destroyed || was.Starting && !s.Starting ||
+		was.Failed.GetSalvage().GetBy() != "" && s.Failed.GetSalvage() != nil && s.Failed.Salvage.By == ""
 }
 
 // Space keeps writes within etcd's quota.
@@ -163,6 +164,13 @@ func (sp *Space) CheckRewrite(records ...*Sandbox) error {
 		bytes += s.bytes
 	}
 	return sp.checkSpace(bytes, rewrites)
+}
+
+// CheckPeriodicSave fails with ErrFull above half of the quota. Those never end, and must leave room for resumes and renewals.
+func (sp *Space) CheckPeriodicSave() error {
+	sp.mu.Lock()
+	defer sp.mu.Unlock()
+	return sp.checkSpaceLocked(sp.seen.Quota/6, rewrites)
 }
 
 func (sp *Space) checkSpace(bytes int64, n need) error {

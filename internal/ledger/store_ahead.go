@@ -29,8 +29,20 @@ const backupMarkPrefix = StoreMarkPrefix + "0"
 
 // BackupMarks returns the objects for a backup of the etcd that has m. They make the first role that starts on it declare a restore.
 func (m StoreMark) BackupMarks() []string {
-	return append(m.eraMarks(), backupMarkPrefix+strconv.FormatUint(m.Count+1, 10))
+	names := append(m.eraMarks(), backupMarkPrefix+strconv.FormatUint(m.Count+1, 10))
+	if m.Unclaimed() { // then a later count shows nothing
+		names = append(names, fmt.Sprint(backupMarkPrefix, m.Era()+1, "-0"))
+	}
+	return names
 }
+
+// isFromBackup reports whether a name is one of those that only a backup has. No other witness has a leading zero and no count.
+func isFromBackup(name string) bool {
+	return strings.HasPrefix(name, backupMarkPrefix) && (isCount(name) || strings.HasSuffix(name, "-0"))
+}
+
+// IsSuperseded reports whether a later mark makes an object under StoreMarkPrefix needless, whatever witnesses there are.
+func IsSuperseded(name string) bool { return isCount(name) || isFromBackup(name) }
 
 // eraMarks returns the name of a witness that stands for no commit, unless there has been no restore.
 func (m StoreMark) eraMarks() []string {
@@ -40,8 +52,7 @@ func (m StoreMark) eraMarks() []string {
 	return []string{Witness{era: m.Era()}.Name()}
 }
 
-// IsCount reports whether a name under StoreMarkPrefix is a mark's, and not a Witness.
-func IsCount(name string) bool {
+func isCount(name string) bool {
 	counts, _ := StoreMarkCounts([]string{name})
 	return len(counts) > 0
 }
@@ -51,7 +62,7 @@ func (g *StoreGuard) judgeAhead(ctx context.Context, m *Marks) (restored bool, e
 	if m.Behind(nil) {
 		return true, nil
 	}
-	own := slices.DeleteFunc(slices.Clone(m.Names), func(name string) bool { return strings.HasPrefix(name, backupMarkPrefix) && IsCount(name) })
+	own := slices.DeleteFunc(slices.Clone(m.Names), isFromBackup)
 	ahead := m.Behind(own)
 	if proved := g.provedEra.Load(); ahead && g.held.Load() && proved != nil && *proved == m.Era() {
 		return true, nil

@@ -206,6 +206,7 @@ func (g *StoreGuard) raiseGenerations(ctx context.Context, floor kv.Pair) error 
 		}
 		return all
 	}
+	dropped := false
 	return g.conn.eachPage(ctx, kv.Prefix(sandboxPrefix), func(pairs []kv.Pair) error {
 		var changes []*change
 		for _, p := range pairs {
@@ -220,6 +221,10 @@ func (g *StoreGuard) raiseGenerations(ctx context.Context, floor kv.Pair) error 
 				return err
 			}
 			changes = append(changes, ch)
+		}
+		if len(changes) > 0 && !dropped {
+			dropped = true
+			g.space.dropHistory(ctx)
 		}
 		return errors.Join(g.conn.applyEach(ctx, changes)...)
 	})

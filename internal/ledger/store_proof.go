@@ -38,7 +38,8 @@ var (
 
 // A StoreGuard keeps a process from using a copy of the cluster's object store, or an earlier state of it, in its place.
 type StoreGuard struct {
-	conn *connection
+	conn  *connection
+	space *Space
 
 	held atomic.Bool
 	// refused says that the store has been wrong since it was last held. It may be a replica that catches up, so it is left to a janitor's mark.

@@ -209,7 +209,7 @@ func (n *newestObjects) lookFor(ctx context.Context, endpoint blob.View, w saved
 
 // NeedlessWitnesses returns the names of those that a janitor may delete after it has put a later mark than m.
 func (g *StoreGuard) NeedlessWitnesses(m Marks) []string {
-	_, earlier := Witnesses(m.Names)
+	_, earlier := Witnesses(slices.DeleteFunc(slices.Clone(m.Names), isFromBackup))
 	if g.conn.knownLevel() < level.Four {
 		return earlier
 	}

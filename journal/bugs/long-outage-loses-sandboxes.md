@@ -11,6 +11,6 @@ The daemon's own reads through lazyfs still fail after three minutes, since a ca
 
 One option was to wait only if janitors cannot reach the store either. But a host that is cut off from the store alone has the same unsaved work to lose, and only the caller knows whether a rollout is worth the wait.
 
-**Cost.** A sandbox on a host that never reaches the store again is no longer lost by itself. Its commands are `Interrupted`, and it ends when it is destroyed or its host is stopped.
+**Cost.** A sandbox on a host that never reaches the store again is no longer lost by itself. Its commands wait, and it ends when it is destroyed or its host is stopped.
 
 **Test.** `TestOnlyALastingFailureEndsAReader`. As `TestOnlyAFailingStoreEndsAReader` it asserted the loss after silence or errors.
