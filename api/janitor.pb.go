@@ -211,8 +211,10 @@ type CheckResponse struct {
 	Missing []string               `protobuf:"bytes,1,rep,name=missing,proto3" json:"missing,omitempty"`
 	Damaged []string               `protobuf:"bytes,2,rep,name=damaged,proto3" json:"damaged,omitempty"`
 	// The first eight bytes of the hashes of chunks that were reached, and their stored lengths.
-	Chunks        []uint64 `protobuf:"fixed64,3,rep,packed,name=chunks,proto3" json:"chunks,omitempty"`
-	Lengths       []uint32 `protobuf:"varint,4,rep,packed,name=lengths,proto3" json:"lengths,omitempty"`
+	Chunks  []uint64 `protobuf:"fixed64,3,rep,packed,name=chunks,proto3" json:"chunks,omitempty"`
+	Lengths []uint32 `protobuf:"varint,4,rep,packed,name=lengths,proto3" json:"lengths,omitempty"`
+	// As in FsckResponse.
+	Affected      []string `protobuf:"bytes,5,rep,name=affected,proto3" json:"affected,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -271,6 +273,13 @@ func (x *CheckResponse) GetChunks() []uint64 {
 func (x *CheckResponse) GetLengths() []uint32 {
 	if x != nil {
 		return x.Lengths
+	}
+	return nil
+}
+
+func (x *CheckResponse) GetAffected() []string {
+	if x != nil {
+		return x.Affected
 	}
 	return nil
 }
@@ -389,12 +398,13 @@ const file_api_janitor_proto_rawDesc = "" +
 	"\x04part\x18\x01 \x01(\rR\x04part\x12\x14\n" +
 	"\x05parts\x18\x02 \x01(\rR\x05parts\x12\x1a\n" +
 	"\brevision\x18\x03 \x01(\x03R\brevision\x12\x14\n" +
-	"\x05quick\x18\x04 \x01(\bR\x05quick\"u\n" +
+	"\x05quick\x18\x04 \x01(\bR\x05quick\"\x91\x01\n" +
 	"\rCheckResponse\x12\x18\n" +
 	"\amissing\x18\x01 \x03(\tR\amissing\x12\x18\n" +
 	"\adamaged\x18\x02 \x03(\tR\adamaged\x12\x16\n" +
 	"\x06chunks\x18\x03 \x03(\x06R\x06chunks\x12\x18\n" +
-	"\alengths\x18\x04 \x03(\rR\alengths\"(\n" +
+	"\alengths\x18\x04 \x03(\rR\alengths\x12\x1a\n" +
+	"\baffected\x18\x05 \x03(\tR\baffected\"(\n" +
 	"\x0eMeasureRequest\x12\x16\n" +
 	"\x06always\x18\x01 \x01(\bR\x06always\"T\n" +
 	"\x0fMeasureResponse\x12!\n" +

@@ -5920,8 +5920,10 @@ type FsckResponse struct {
 	WrongStore bool `protobuf:"varint,7,opt,name=wrong_store,json=wrongStore,proto3" json:"wrong_store,omitempty"`
 	// etcd was restored, and nothing runs until `take_over`.
 	AwaitsTakeOver bool `protobuf:"varint,8,opt,name=awaits_take_over,json=awaitsTakeOver,proto3" json:"awaits_take_over,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Every record that needs something missing or damaged, as "snapshot ID", up to 300,000 of them.
+	Affected      []string `protobuf:"bytes,9,rep,name=affected,proto3" json:"affected,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *FsckResponse) Reset() {
@@ -6008,6 +6010,13 @@ func (x *FsckResponse) GetAwaitsTakeOver() bool {
 		return x.AwaitsTakeOver
 	}
 	return false
+}
+
+func (x *FsckResponse) GetAffected() []string {
+	if x != nil {
+		return x.Affected
+	}
+	return nil
 }
 
 type GuestResponse struct {
@@ -10019,7 +10028,7 @@ const file_api_yard_proto_rawDesc = "" +
 	"\x04held\x18\x06 \x01(\bR\x04held\"@\n" +
 	"\vFsckRequest\x12\x14\n" +
 	"\x05quick\x18\x01 \x01(\bR\x05quick\x12\x1b\n" +
-	"\ttake_over\x18\x02 \x01(\bR\btakeOver\"\xfd\x01\n" +
+	"\ttake_over\x18\x02 \x01(\bR\btakeOver\"\x99\x02\n" +
 	"\fFsckResponse\x12\x14\n" +
 	"\x05roots\x18\x01 \x01(\x04R\x05roots\x12!\n" +
 	"\fstored_bytes\x18\x02 \x01(\x04R\vstoredBytes\x12\x1d\n" +
@@ -10030,7 +10039,8 @@ const file_api_yard_proto_rawDesc = "" +
 	"\x06leaked\x18\x06 \x03(\tR\x06leaked\x12\x1f\n" +
 	"\vwrong_store\x18\a \x01(\bR\n" +
 	"wrongStore\x12(\n" +
-	"\x10awaits_take_over\x18\b \x01(\bR\x0eawaitsTakeOver\"\xd1\x01\n" +
+	"\x10awaits_take_over\x18\b \x01(\bR\x0eawaitsTakeOver\x12\x1a\n" +
+	"\baffected\x18\t \x03(\tR\baffected\"\xd1\x01\n" +
 	"\rGuestResponse\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x01 \x01(\x04R\n" +

@@ -143,6 +143,9 @@ func fsckCommand() *cobra.Command {
 		for _, what := range res.Damaged {
 			rows = append(rows, row("damaged", what))
 		}
+		for _, what := range res.Affected {
+			rows = append(rows, row("affected", what))
+		}
 		if res.WrongStore {
 			err = errors.New("the janitor's store is not the one that the cluster last used: check every janitor's --store before you delete anything")
 		} else if len(rows) > 0 {

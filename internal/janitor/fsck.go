@@ -1,6 +1,7 @@
 package janitor
 
 import (
+	"cmp"
 	"context"
 	"encoding/binary"
 	"errors"
@@ -23,7 +24,9 @@ import (
 
 const (
 	// maxFindings bounds each list in a report.
-	maxFindings   = 1000
+	maxFindings = 1000
+	// maxAffected is for the list of records, which an operator works through. It fits in a message.
+	maxAffected   = 300_000
 	chunksAtATime = 1 << 16 // in one message
 	// unlistedAsked is how many of the packs that a listing lacks are asked for.
 	unlistedAsked = 16
@@ -55,7 +58,7 @@ func (j *Janitor) Fsck(ctx context.Context, req *api.FsckRequest) (*api.FsckResp
 		err = j.ledger.Guard.AcceptStore(ctx, j.store, func() (bool, error) {
 			// A host may have saved into another store during the check.
 			again, err := j.check(ctx, true)
-			res.Missing, res.Damaged = again.GetMissing(), again.GetDamaged()
+			res.Missing, res.Damaged, res.Affected = again.GetMissing(), again.GetDamaged(), again.GetAffected()
 			return isWhole(res), err
 		})
 		if err == nil && isWhole(res) { // no other cluster runs on a store that was behind this one's etcd
@@ -143,6 +146,7 @@ func (j *Janitor) check(ctx context.Context, quick bool) (*api.FsckResponse, err
 		mu.Lock()
 		defer mu.Unlock()
 		res.Missing, res.Damaged = append(res.Missing, some.Missing...), append(res.Damaged, some.Damaged...)
+		res.Affected = append(res.Affected, some.Affected...)
 		for i, hash := range some.Chunks {
 			live.add(hash, some.Lengths[i])
 		}
@@ -164,6 +168,7 @@ func (j *Janitor) check(ctx context.Context, quick bool) (*api.FsckResponse, err
 		}
 	}
 	res.Missing, res.Damaged, res.Leaked = shorten(res.Missing), shorten(res.Damaged), shorten(res.Leaked)
+	res.Affected = shortenTo(maxAffected, res.Affected)
 	return res, nil
 }
 
@@ -282,7 +287,7 @@ func (j *Janitor) checkView(ctx context.Context, v view, quick bool, found func(
 	if err := j.confirm(ctx, f, res); err != nil {
 		return err
 	}
-	res.Missing, res.Damaged = shorten(res.Missing), shorten(res.Damaged)
+	res.Missing, res.Damaged, res.Affected = shorten(res.Missing), shorten(res.Damaged), shortenTo(maxAffected, res.Affected)
 	return found(res)
 }
 
@@ -406,7 +411,13 @@ func (j *Janitor) confirm(ctx context.Context, f findings, res *api.CheckRespons
 	for r, why := range f.unreadable {
 		unreadable[ledger.RootOf(r).Manifest] = why
 	}
-	users := map[pack.ID][]string{}
+	// Every sandbox may need every pack, so only the first user of each is kept.
+	firstUser, users, affected := map[pack.ID]string{}, map[pack.ID]int{}, map[string]bool{}
+	noteUser := func(id pack.ID, what string) {
+		if f.missing[id] || f.damaged[id] != nil {
+			firstUser[id], users[id], affected[what] = cmp.Or(firstUser[id], what), users[id]+1, true
+		}
+	}
 	var uncached []ledger.Commit
 	var runners []*ledger.Sandbox
 	_, readErr := j.ledger.ReadRoots(ctx, 0, eachState(func(r ledger.Record, what string) {
@@ -415,9 +426,7 @@ func (j *Janitor) confirm(ctx context.Context, f findings, res *api.CheckRespons
 		}
 		root := ledger.RootOf(r)
 		for _, id := range root.Packs {
-			if f.missing[id] || f.damaged[id] != nil {
-				users[id] = append(users[id], what)
-			}
+			noteUser(id, what)
 		}
 		bad := func(id pack.ID) bool { return f.missing[id] || f.damaged[id] != nil }
 		if s, ok := r.(*ledger.Sandbox); ok && slices.ContainsFunc(s.Running, bad) {
@@ -425,6 +434,9 @@ func (j *Janitor) confirm(ctx context.Context, f findings, res *api.CheckRespons
 		}
 		if why := unreadable[root.Manifest]; slices.ContainsFunc(root.Packs, bad) || isDamage(why) {
 			uncached = append(uncached, uncache(r)...)
+		}
+		if unreadable[root.Manifest] != nil {
+			affected[what] = true
 		}
 		switch why := unreadable[root.Manifest]; {
 		case isDamage(why):
@@ -446,12 +458,13 @@ func (j *Janitor) confirm(ctx context.Context, f findings, res *api.CheckRespons
 	for _, s := range runners {
 		for _, id := range s.Running {
 			if host, _ := j.members.Get(s.Incarnation); host.State == ledger.Live && !slices.Contains(s.Root.Packs, id) {
-				users[id] = append(users[id], "running "+s.String())
+				noteUser(id, "running "+s.String())
 			}
 		}
 	}
+	res.Affected = slices.Collect(maps.Keys(affected))
 	describe := func(id pack.ID) string {
-		return fmt.Sprintf("%v, held by %s and %d more", id, users[id][0], len(users[id])-1)
+		return fmt.Sprintf("%v, held by %s and %d more", id, firstUser[id], users[id]-1)
 	}
 	for id := range users {
 		if f.missing[id] {
@@ -475,10 +488,12 @@ func uncache(r ledger.Record) []ledger.Commit {
 	return []ledger.Commit{{Put: []ledger.Record{&next}}}
 }
 
-func shorten(list []string) []string {
+func shorten(list []string) []string { return shortenTo(maxFindings, list) }
+
+func shortenTo(most int, list []string) []string {
 	list = slices.Compact(slices.Sorted(slices.Values(list)))
-	if len(list) > maxFindings {
-		return append(list[:maxFindings], fmt.Sprintf("and %d more", len(list)-maxFindings))
+	if len(list) > most {
+		return append(list[:most], fmt.Sprintf("and %d more", len(list)-most))
 	}
 	return list
 }
