@@ -58,6 +58,8 @@ func (j *Janitor) collect(ctx context.Context, res *api.CollectResponse) (left l
 // were read. If neither that upload nor any record holds the pack then, no
 // commit can ever refer to it again.
 func (j *Janitor) sweep(ctx context.Context, packs listing, res *api.CollectResponse) (deleted listing, err error) {
+	j.sweeping.RLock()
+	defer j.sweeping.RUnlock()
 	outer := ctx
 	first, err := j.ledger.Guard.GetStoreMark(ctx)
 	if err != nil {
@@ -100,16 +102,10 @@ func (j *Janitor) sweep(ctx context.Context, packs listing, res *api.CollectResp
 		var names []string
 		var bytes uint64
 		for _, id := range some {
-			names, bytes = append(names, packs[id].Name), bytes+uint64(packs[id].Size)
-		}
-		if err = j.deleteUnlessHeld(ctx, names); errors.Is(err, errHeld) {
-			break
-		}
-		for _, id := range some {
-			deleted[id] = packs[id]
+			deleted[id], names, bytes = packs[id], append(names, packs[id].Name), bytes+uint64(packs[id].Size)
 			delete(packs, id)
 		}
-		if err == nil {
+		if err = blob.DeleteAll(ctx, j.store, names); err == nil {
 			res.DeletedPacks, res.DeletedBytes = res.DeletedPacks+uint64(len(some)), res.DeletedBytes+bytes
 		}
 		if garbage = garbage[len(some):]; time.Since(began) < recheckInterval {
@@ -120,23 +116,10 @@ func (j *Janitor) sweep(ctx context.Context, packs listing, res *api.CollectResp
 	}
 	if notes = needlessMoves(notes, roots); err == nil && len(notes) > 0 {
 		if err = j.checkEra(ctx, first); err == nil {
-			err = j.deleteUnlessHeld(ctx, notes)
+			err = blob.DeleteAll(ctx, j.store, notes)
 		}
 	}
 	return deleted, cmp.Or(context.Cause(ctx), err)
-}
-
-// deleteUnlessHeld is one round. Whoever copies the store under a hold takes an object that vanishes for a fault, even if it was garbage.
-func (j *Janitor) deleteUnlessHeld(ctx context.Context, names []string) error {
-	j.deleting.RLock()
-	defer j.deleting.RUnlock()
-	switch m, err := j.ledger.Guard.GetStoreMark(ctx); {
-	case err != nil:
-		return err
-	case m.Held:
-		return errHeld
-	}
-	return blob.DeleteAll(ctx, j.store, names)
 }
 
 // stopWithoutEtcd calls stop once etcd has been away for a term, as it is in a restore. A deletion that the store
@@ -157,11 +140,15 @@ func (j *Janitor) stopWithoutEtcd(ctx context.Context, stop func(error)) {
 	}
 }
 
-// checkEra fails if etcd has been restored since first was read, even if fsck has accepted that.
+// checkEra fails if etcd has been restored since first was read, even if fsck has accepted that. It also fails under
+// a hold: whoever copies the store takes an object that vanishes for a fault, even if it was garbage.
 func (j *Janitor) checkEra(ctx context.Context, first ledger.StoreMark) error {
 	m, err := j.checkMark(ctx)
 	if err == nil && m.Era() != first.Era() {
 		return errRestored
+	}
+	if err == nil && m.Held {
+		return errHeld
 	}
 	return err
 }

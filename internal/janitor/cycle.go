@@ -15,9 +15,9 @@ var errStoreAway = errors.New("the store does not answer")
 // Collect runs one whole cycle of expiry, compaction and collection. Once the garbage has gone, it does not wait
 // out an outage of the store: what is left only saves space, and is also done in the background.
 func (j *Janitor) Collect(ctx context.Context, req *api.CollectRequest) (*api.CollectResponse, error) {
-	if req.GetHold() { // the gateway has taken it, and waits for the deletions that had been sent
-		j.deleting.Lock()
-		defer j.deleting.Unlock()
+	if req.GetHold() { // the gateway has taken it, and waits until every sweep has noticed
+		j.sweeping.Lock()
+		defer j.sweeping.Unlock()
 		return &api.CollectResponse{Held: true}, nil
 	}
 	// A record that etcd will not change is a problem in the status, and no reason to keep others' garbage.

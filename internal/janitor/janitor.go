@@ -101,8 +101,8 @@ type Janitor struct {
 	partBytes uint64
 	// parallelRoots is how many roots are read or rewritten at once.
 	parallelRoots int
-	// deleting is shared by the rounds of deletions that are under way.
-	deleting sync.RWMutex
+	// sweeping is shared by the sweeps that are under way.
+	sweeping sync.RWMutex
 	// compacting is a lock that a caller can give up waiting for.
 	compacting chan struct{}
 	ever       written

@@ -40,7 +40,7 @@ func TestNothingIsDeletedOnceAHoldHasReturned(t *testing.T) {
 			_, _ = y.Collect(y.ctx, &api.CollectRequest{Hold: true})
 			listed <- len(store.names(pack.Prefix))
 		}()
-		time.Sleep(200 * time.Millisecond) // a slow deletion
+		time.Sleep(recheckInterval + 100*time.Millisecond) // a slow deletion
 	})
 	_, _ = y.Collect(y.ctx, nil)
 	if before, now := <-listed, len(store.names(pack.Prefix)); now != before || now < storeCalls {

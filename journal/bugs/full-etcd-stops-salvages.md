@@ -8,4 +8,4 @@
 
 **Fix.** A salvage is never refused for etcd's space, as it happens once for each loss. Periodic saves go on up to half of the quota. They never end, so at two thirds their history would keep resumes and renewals out.
 
-**Test.** `TestGrowthIsRefusedAsNewRecordsAreAndASalvageNever` has the ledger's side. The host's two checks were shown only by the check's own script.
+**Test.** `TestGrowthIsRefusedAsNewRecordsAreAndASalvageNever` has the ledger's side. The host's two checks were shown only by the check's own script, whose set-up had to change, as it relied on OPR-2.

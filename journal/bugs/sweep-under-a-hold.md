@@ -6,8 +6,8 @@
 
 **Cause.** A sweep looked for a hold only when it began, and the hold waited for nothing.
 
-**Fix.** Each round of deletions looks for a hold first. `gc --hold` waits up to 30 s for the janitors' rounds that are in flight.
+**Fix.** A sweep's look for a restore, every 2 s, now finds a hold too. `gc --hold` waits up to 30 s until every janitor's sweep has ended.
 
-**Cost.** One more read of etcd for each round.
+A first version read the hold before every round. That cost more reads of etcd, and `TestSimulationRepeats` then failed one run in three, for a reason that was not found.
 
 **Test.** `TestNothingIsDeletedOnceAHoldHasReturned`.
