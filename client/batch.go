@@ -232,9 +232,21 @@ func (c *Client) follow(ctx context.Context, method batchMethod, b Batch) ([]*ap
 		maps.DeleteFunc(open, func(id string, _ bool) bool { return final[id] })
 		if err == nil && len(undecided.Failed) == 0 && len(open) > 0 && b.pauses && len(b.Labels) > 0 {
 			// They may have been recovered, and the key's selection does not have the sandboxes that took their places.
+			listed, err := c.ListSandboxes(ctx, b.Labels)
+			if err != nil {
+				return err
+			}
 			clear(open)
 			req = proto.CloneOf(req)
-			req.Key, req.Ids, req.Labels = NewKey(), nil, b.Labels
+			req.Ids, req.Labels = nil, nil
+			for _, s := range listed {
+				if !final[s.Id] {
+					req.Ids, open[s.Id] = append(req.Ids, s.Id), true
+				}
+			}
+			if len(req.Ids) == 0 {
+				return nil
+			}
 			return api.Errorf(api.Unavailable, "sandboxes with these labels have been replaced during the pause")
 		}
 		if err != nil || len(undecided.Failed) == 0 {

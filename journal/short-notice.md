@@ -31,10 +31,10 @@ So a sandbox runs and answers until its turn, as it does during any pause.
 | A flag in each record | It is the simplest, as every compare-and-swap would see it. But it is a write for each sandbox inside the notice: rewriting 300,000 paused records takes 8.5 s, and etcd's quota is tightest then (RK-4). It was not built. |
 | One key for the label, and the hold's key in each record that is resumed | A record forgets keys after 15 minutes, and a heavy pause takes hours. The hold would then catch a resumed sandbox again. |
 | One key for the label, and a revision in each record that is resumed | Every resume would need a fresh revision, and every record would grow. |
-| **Orders: one key for a hold, and one for a resume that ends it. The latest that names a sandbox counts.** | Built (`ledger/holds.go`). |
+| **Orders: one key for a hold, and one for a resume that ends it. A resume ends the holds before it.** | Built (`ledger/holds.go`). |
 
 An order by label is written in the transaction that closes the call's selection. So a late try cannot write it again, it names exactly the sandboxes that the call does, and none that is made later.
-A call by id has an order for each id. A resume writes one only while there are holds.
+A call by id has an order for each id. A resume writes one only while there are holds. One by label also writes one for each held sandbox that is not paused, [as labels can change](bugs/holds-and-new-labels.md).
 
 **Removing them.** A janitor looks every 10 s, or less often if that takes long. A resume's order must outlast every earlier hold by label, and one lost sandbox can keep a hold up for good. So after six looks a hold
 with at most 1,000 running sandboxes left is replaced by an order for each. The janitor also gives the hold to the hosts again, as an order by id is written before they hear of it.

@@ -64,7 +64,7 @@ func (g *Gateway) Hold(ctx context.Context, req *api.BatchRequest, out *connect.
 		return invalid("a hold has no deadline; give it to the pause that follows")
 	}
 	req.Hold = true
-	hold := ordering(ledger.Holds{Ledger: g.ledger}.Begin, g.pauseRound)
+	hold := ordering(holds{g}.begin, g.pauseRound)
 	return g.runBatch(context.WithValue(ctx, detachedKey{}, true), req, g.ledger.ListSandboxes, hold, pausing, out.Send)
 }
 

@@ -27,14 +27,28 @@ func (g holds) selection(ctx context.Context, kind string, req *api.BatchRequest
 	return selection
 }
 
-// ordering returns a round that first has write record the orders of a call by id.
-func ordering(write func(context.Context, string, []*ledger.Sandbox) error, act round) round {
+// begin records a hold by id. One by label has its order from the selection.
+func (g holds) begin(ctx context.Context, req *api.BatchRequest, records []*ledger.Sandbox) error {
+	if len(req.Labels) > 0 {
+		return nil
+	}
+	return ledger.Holds{Ledger: g.ledger}.Begin(ctx, req.Key, records)
+}
+
+// end records a resume. One by label leaves out the paused sandboxes, whose records have spent their holds' keys.
+func (g holds) end(ctx context.Context, req *api.BatchRequest, records []*ledger.Sandbox) error {
+	if len(req.Labels) > 0 {
+		records = slices.DeleteFunc(slices.Clone(records), (*ledger.Sandbox).Paused)
+	}
+	return ledger.Holds{Ledger: g.ledger}.End(ctx, req.Key, records)
+}
+
+// ordering returns a round that first has write record its orders.
+func ordering(write func(context.Context, *api.BatchRequest, []*ledger.Sandbox) error, act round) round {
 	return func(ctx context.Context, req *api.BatchRequest, records []*ledger.Sandbox, report report) {
-		if len(req.Labels) == 0 {
-			if err := write(ctx, req.Key, records); err != nil {
-				report(allFailed(idsOf(records), err)...)
-				return
-			}
+		if err := write(ctx, req, records); err != nil {
+			report(allFailed(idsOf(records), err)...)
+			return
 		}
 		act(ctx, req, records, report)
 	}

@@ -18,7 +18,7 @@ func (g *Gateway) resumeRoundFor(req *api.BatchRequest) round {
 	if req.AsACall {
 		return g.wakeRound
 	}
-	return ordering(ledger.Holds{Ledger: g.ledger}.End, g.resumeRound)
+	return ordering(holds{g}.end, g.resumeRound)
 }
 
 // wakeRound resumes sandboxes as calls to them would. The host decides, as it claims each, that it is neither held nor lost.

@@ -18,8 +18,9 @@ import (
 // by label, and one for each sandbox of a call by id. A resume that may end a hold leaves an order too (journal/short-notice.md).
 //
 //   - An order by label names the sandboxes that have had its labels ever since its revision, as a Selection does.
-//   - Of the orders that name a sandbox, the latest counts.
-//   - A sandbox is held if that is a hold, and no pause has been committed, called off or refused for good under the hold's key.
+//   - A resume that names a sandbox, and any order for its id, ends the holds before it. Holds by label do not end each other.
+//   - A sandbox is held if a hold is left, and no pause has been committed, called off or refused for good under that hold's key.
+//   - Labels can change, so a resume by label also leaves an order for the id of each sandbox that is held and not paused.
 //   - No expiry or recovery removes a held sandbox. Their transactions fail if a hold has come since they looked.
 //
 // A janitor removes the orders that hold nothing (holds_sweep.go).
@@ -51,19 +52,25 @@ func (s *Sandbox) AwaitsPause(key string, labels map[string]string) bool {
 	return !s.Paused() && !s.Destroyed && !s.PausedBy(key) && s.Declines(Pausing, key, labels) == nil
 }
 
-// Orders has the latest order of each of some sandboxes.
+// Orders has those of some sandboxes.
 type Orders struct {
-	latest map[string]order
+	// holds has the holds that name each and are not before its order by id, and resumed the revision of its last resume by label.
+	holds   map[string][]order
+	resumed map[string]int64
 	// These are the revisions at which keys were read. byID is nil below level 5.
 	stamp int64
 	byID  map[string]int64
 }
 
-// Held reports whether s, as it was given to Read, is held.
-func (o Orders) Held(s *Sandbox) bool {
-	latest, named := o.latest[s.ID]
-	return named && !latest.Resumes && s.AwaitsPause(latest.Key, latest.Labels)
+// holding returns the holds that have yet to pause s, as it was given to Read.
+func (o Orders) holding(s *Sandbox) []order {
+	return slices.DeleteFunc(slices.Clone(o.holds[s.ID]), func(hold order) bool {
+		return hold.revision() < o.resumed[s.ID] || !s.AwaitsPause(hold.Key, hold.Labels)
+	})
 }
+
+// Held reports whether there is any.
+func (o Orders) Held(s *Sandbox) bool { return len(o.holding(s)) > 0 }
 
 // unchanged returns the guards of a commit that removes s.
 func (o Orders) unchanged(s *Sandbox, refusal error) *change {
@@ -110,10 +117,14 @@ func (h Holds) Read(ctx context.Context, records []*Sandbox) (Orders, error) {
 	if err = cmp.Or(err, damage); err != nil {
 		return Orders{}, err
 	}
-	orders := Orders{latest: map[string]order{}, stamp: res.Replies[0].One().Rev, byID: map[string]int64{}}
+	orders := Orders{holds: map[string][]order{}, resumed: map[string]int64{}, stamp: res.Replies[0].One().Rev, byID: map[string]int64{}}
+	since := map[string]int64{}
 	for _, o := range own {
 		id := suffix(o.pair.Key, sandboxOrderPrefix, 0)
-		orders.latest[id], orders.byID[id] = o, o.pair.Rev
+		since[id], orders.byID[id] = o.revision(), o.pair.Rev
+		if !o.Resumes {
+			orders.holds[id] = []order{o}
+		}
 	}
 	for _, o := range byLabel {
 		named, err := h.Ledger.Select("", "", o.Labels).hadLabelsAt(ctx, records, o.revision())
@@ -121,8 +132,10 @@ func (h Holds) Read(ctx context.Context, records []*Sandbox) (Orders, error) {
 			return Orders{}, err
 		}
 		for _, s := range named {
-			if other, ok := orders.latest[s.ID]; !ok || other.revision() < o.revision() {
-				orders.latest[s.ID] = o
+			if o.Resumes {
+				orders.resumed[s.ID] = max(orders.resumed[s.ID], o.revision())
+			} else if o.revision() > since[s.ID] {
+				orders.holds[s.ID] = append(orders.holds[s.ID], o)
 			}
 		}
 	}
@@ -137,7 +150,7 @@ func (h Holds) Begin(ctx context.Context, key string, records []*Sandbox) error 
 	return h.putForEach(WithWork(ctx), &recordpb.Order{Key: key}, records, func(s *Sandbox) bool { return s.AwaitsPause(key, nil) })
 }
 
-// End records the resume of a call by id, for those of records that a hold names. A late try does nothing.
+// End records a resume by id, for those of records that a hold names. A late try does nothing.
 func (h Holds) End(ctx context.Context, key string, records []*Sandbox) error {
 	// A pause of a held sandbox has the hold, so the resume of any other paused one needs no read.
 	records = slices.DeleteFunc(slices.Clone(records), func(s *Sandbox) bool { return s.ResumedBy(key) || s.Paused() && !s.OnHold })
@@ -145,10 +158,7 @@ func (h Holds) End(ctx context.Context, key string, records []*Sandbox) error {
 	if err != nil {
 		return err
 	}
-	return h.putForEach(ctx, &recordpb.Order{Resumes: true}, records, func(s *Sandbox) bool {
-		latest, named := orders.latest[s.ID]
-		return named && !latest.Resumes
-	})
+	return h.putForEach(ctx, &recordpb.Order{Resumes: true}, records, func(s *Sandbox) bool { return len(orders.holds[s.ID]) > 0 })
 }
 
 func (h Holds) putForEach(ctx context.Context, o *recordpb.Order, records []*Sandbox, wanted func(*Sandbox) bool) error {

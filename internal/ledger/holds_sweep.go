@@ -61,13 +61,19 @@ func (w *HoldSweeper) Sweep(ctx context.Context) error {
 	return cmp.Or(err, conn.deleteUnchanged(ctx, ended))
 }
 
-// heldBy returns those of records that are held, by the key in etcd of their orders.
-func (w *HoldSweeper) heldBy(ctx context.Context, records []*Sandbox) (map[string][]*Sandbox, Orders, error) {
+// A standing is an order as it is now, with the sandboxes that it holds.
+type standing struct {
+	order
+	held []*Sandbox
+}
+
+// heldBy returns the orders that hold any of records, by their keys in etcd.
+func (w *HoldSweeper) heldBy(ctx context.Context, records []*Sandbox) (map[string]standing, Orders, error) {
 	orders, err := w.Read(ctx, records)
-	held := map[string][]*Sandbox{}
+	held := map[string]standing{}
 	for _, s := range records {
-		if key := orders.latest[s.ID].pair.Key; orders.Held(s) {
-			held[key] = append(held[key], s)
+		for _, o := range orders.holding(s) {
+			held[o.pair.Key] = standing{o, append(held[o.pair.Key].held, s)}
 		}
 	}
 	return held, orders, err
@@ -92,8 +98,8 @@ func (w *HoldSweeper) sweepLabel(ctx context.Context, o order, lingers bool) err
 		if err != nil {
 			return err
 		}
-		held := byOrder[o.pair.Key]
-		if len(held) > 0 && orders.latest[held[0].ID].pair.Rev != o.pair.Rev {
+		held := byOrder[o.pair.Key].held
+		if len(held) > 0 && byOrder[o.pair.Key].pair.Rev != o.pair.Rev {
 			return nil // it has been written again
 		}
 		w.remind(ctx, o, held)
@@ -141,7 +147,7 @@ func (w *HoldSweeper) sweepSandboxes(ctx context.Context, pairs []kv.Pair, oldes
 	if err != nil {
 		return err
 	}
-	held, orders, err := w.heldBy(ctx, slices.DeleteFunc(slices.Clone(records), func(s *Sandbox) bool { return s == nil || s.Paused() }))
+	held, _, err := w.heldBy(ctx, slices.DeleteFunc(slices.Clone(records), func(s *Sandbox) bool { return s == nil || s.Paused() }))
 	if err != nil {
 		return err
 	}
@@ -150,18 +156,18 @@ func (w *HoldSweeper) sweepSandboxes(ctx context.Context, pairs []kv.Pair, oldes
 		return err
 	}
 	var done []kv.Pair
-	byCall := map[string][]*Sandbox{}
+	byCall := map[string]standing{}
 	for i, o := range page {
-		switch {
-		case held[o.pair.Key] != nil:
-			call := string(orders.latest[ids[i]].pair.Value)
-			byCall[call] = append(byCall[call], records[i])
+		switch now, holds := held[o.pair.Key]; {
+		case holds:
+			call := string(now.pair.Value)
+			byCall[call] = standing{now.order, append(byCall[call].held, records[i])}
 		case records[i] == nil || o.revision() < oldest: // or else it may hide a hold by label
 			done = append(done, o.pair)
 		}
 	}
-	for _, held := range byCall {
-		w.remind(ctx, orders.latest[held[0].ID], held)
+	for _, call := range byCall {
+		w.remind(ctx, call.order, call.held)
 	}
 	return w.Ledger.conn.deleteUnchanged(ctx, done)
 }

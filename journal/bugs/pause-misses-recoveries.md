@@ -6,8 +6,9 @@
 
 **Cause.** The clients asked again by id, and took `NotFound` for a sandbox that had been destroyed. The call's selection was closed, so no listing could find the new sandboxes.
 
-**Fix.** If a sandbox that was undecided has gone, both clients make the pause or hold again by label, with a new key.
+**Fix.** If a sandbox that was undecided has gone, both clients list the label, and repeat the call for the ids that it has not reported.
+At first they repeated it by label with a new key. A check of that fix (XPL-6) found that this held the whole job again after a resume had ended the hold.
 
-**Tests.** `TestAPauseByLabelTakesInASandboxThatIsRecoveredMeanwhile`, and its namesake in `test_holds.py`.
+**Tests.** `TestAPauseByLabelTakesInASandboxThatIsRecoveredMeanwhile`, and its namesake in `test_holds.py`. For XPL-6, `test_a_pause_that_finds_a_recovered_sandbox_leaves_those_that_were_resumed`, in Python only.
 
-**Cost.** Such a call lists once more, and rewrites the records that it has paused.
+**Cost.** Such a call lists once more.

@@ -524,7 +524,8 @@ class AsyncClient(Uncopied):
             chosen = {"ids": list(undecided)}
             if labels and vanished and not undecided:
                 # It may have been recovered, and the key's selection does not have the sandbox that took its place.
-                chosen, request["key"], vanished = {"labels": dict(labels)}, new_key(), False
+                listed = [box["id"] async for box in self._list("Sandboxes", labels)]
+                chosen, vanished = {"ids": [id for id in listed if id not in done and id not in failures]}, False
             try:
                 if out_of_time or (
                     undecided and not await _rested(attempts.failed(next(iter(undecided.values()))), due)

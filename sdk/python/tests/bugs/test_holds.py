@@ -127,7 +127,7 @@ def test_a_pause_by_label_takes_in_a_sandbox_that_is_recovered_meanwhile(cluster
     yard = cluster.start("--host-lease", "10s", hosts=2)
     hit = yard.create("base", labels=JOB, host="host0")
     yard.create("base", labels=JOB, host="host1")
-    with stopped(cluster.part("host0", "daemon")), stopped(cluster.pid("host0")), Client() as trainer:
+    with stopped(cluster.pid("host0")), stopped(cluster.part("host0", "daemon")), Client() as trainer:
         pausing = background(outcome, trainer.pause, labels=JOB, hold=True)
         until(lambda: yard.status(quick=True).hosts[0].state == "dead", "host0 to be suspected", every=0.1)
         time.sleep(1)
@@ -159,3 +159,17 @@ def test_a_pause_with_a_deadline_saves_one_family_after_another(cluster, monkeyp
     whole = min(max(info.saved.at for info in yard.sandboxes(labels={"family": family})) for family in "abc")
     share = sum(at < whole.timestamp() for at in sent) / len(sent)
     expect(f"with {share:.0%} of all bytes sent, the first family was whole early", share < 0.6, True)
+
+
+def test_a_pause_that_finds_a_recovered_sandbox_leaves_those_that_were_resumed(cluster):
+    """XPL-6."""
+    yard = cluster.start("--host-lease", "10s", hosts=2)
+    hit, healthy = (yard.create("base", labels=JOB, host=host) for host in ("host0", "host1"))
+    with stopped(cluster.pid("host0")), stopped(cluster.part("host0", "daemon")), Client() as trainer:
+        pausing = background(outcome, trainer.pause, labels=JOB, hold=True)
+        until(lambda: healthy.info().on_hold, "the healthy sandbox's pause", every=0.1)
+        healthy.resume()
+        until(lambda: yard.status(quick=True).hosts[0].state == "dead", "host0 to be suspected", every=0.1)
+        hit.recover()
+        pausing.result()
+        expect("after the pause", healthy.info().state, "live")
