@@ -14,7 +14,6 @@ import (
 	"net/http/httputil"
 	"net/url"
 	"regexp"
-	"strconv"
 	"sync"
 	"time"
 
@@ -32,6 +31,7 @@ type Proxy struct {
 	gateway   *url.URL
 	transport *http.Transport
 	plain     *httputil.ReverseProxy
+	reserved  reservedPorts
 
 	mu sync.Mutex
 	// published is by the container's id.
@@ -73,7 +73,7 @@ func (p *Proxy) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 			return p.serveStream(w, r)
 		case call == nil || r.Method != http.MethodPost:
 		case call[2] == "":
-			err = chooseAddresses(r)
+			err = p.chooseAddresses(r)
 		default:
 			var watch func()
 			if watch, err = p.publish(r.Context(), call[1], call[2]); watch != nil {
@@ -88,7 +88,7 @@ func (p *Proxy) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 }
 
 // chooseAddresses fills in what a create leaves open. Unlike Docker's, the default address is the loopback: a sandbox runs untrusted code.
-func chooseAddresses(r *http.Request) error {
+func (p *Proxy) chooseAddresses(r *http.Request) error {
 	text, err := io.ReadAll(io.LimitReader(r.Body, maxJSON))
 	if err != nil {
 		return err
@@ -104,12 +104,9 @@ func chooseAddresses(r *http.Request) error {
 				if b.HostPort != "" && b.HostPort != "0" {
 					continue
 				}
-				free, err := net.Listen("tcp", net.JoinHostPort(b.HostIp, "0"))
-				if err != nil {
+				if b.HostPort, err = p.reserved.choose(b.HostIp); err != nil {
 					return api.Errorf(api.Invalid, "%v", err)
 				}
-				defer free.Close()
-				b.HostPort = strconv.Itoa(free.Addr().(*net.TCPAddr).Port)
 			}
 		}
 		host["PortBindings"], _ = json.Marshal(bindings) // all three have just been decoded
@@ -193,6 +190,7 @@ func (p *Proxy) hold(id string, all portBindings) error {
 				held.close()
 				return err
 			}
+			p.reserved.release(b.HostPort)
 			held.listeners = append(held.listeners, listener)
 			go p.accept(listener, p.yard.SandboxAt(id, 1), port)
 		}

@@ -241,7 +241,14 @@ func (t *Table) started(c *command, r *reader) *api.ExecEvent {
 	started.Gone = r.offsets[0] < c.outputs[0].kept.Start() || r.offsets[1] < c.outputs[1].kept.Start()
 	started.Unsent = len(c.readers) > 0 && c.unsent(&c.outputs[0])+c.unsent(&c.outputs[1]) > 0
 	if started.Stalled = proto.CloneOf(c.Exit.GetStalled()); c.Exit == nil {
+		// It is interrupted if its end would be, as a caller with a timer of its own never hears that end.
+		if reason := t.Sandbox.TakeServiceHarm(); reason != "" {
+			t.harmLocked(reason)
+		}
 		started.Stalled = t.stalledLocked(c)
+		if len(t.marks) > 0 {
+			interrupt(started.Stalled, jobHarmed+t.marks[0].Reason)
+		}
 	}
 	return &api.ExecEvent{Event: &api.ExecEvent_Started{Started: started}}
 }

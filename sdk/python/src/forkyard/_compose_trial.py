@@ -150,16 +150,17 @@ class ComposeTrial(Trial):
         except Invalid as error:
             raise NotReady(str(error)) from error
 
-    async def _start_rest(self) -> None:
+    async def _start_rest(self) -> bool:
         await self._note_start()
         if not (waiting := {status.name for status in await self.box.containers() if status.state == "waiting"}):
-            return
+            return False
         await self._up()
         running = [command for command in await self.box.commands() if command.container in waiting]
         await asyncio.gather(*(self._give_head_start(one.command, one.pid, one.container) for one in running))
         for status in await self.box.containers():
             if status.state == "exited" and status.exit_code != 0:
                 raise NotReady(f"the service {status.name} has exited with {status.exit_code}:\n{status.output}")
+        return True
 
     async def stop_container(self, name: str) -> None:
         """Kills all its processes, by no program that an agent could have replaced."""

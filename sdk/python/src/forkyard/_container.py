@@ -6,6 +6,7 @@ Invariants:
 - A trial starts only from a snapshot that was prepared, for its own job, from the same image and settings.
 - An ENTRYPOINT runs before the snapshot only if a health check says when it is ready. A fork cuts connections with
   the outside, so one that was caught in the middle of a download would fail in every trial.
+- No trial, retry or recovery starts from a snapshot of ours that holds such a connection.
 - After one fault of the cluster, every call on that trial raises it. An agent that catches it cannot get a score.
 - A limit that the task has not set is ours, so meeting it is such a fault. One that a task cannot set goes with
   its limit on memory, or an agent could always escape its score.
@@ -18,6 +19,7 @@ import asyncio
 import contextlib
 import functools
 import hashlib
+import math
 import re
 import time
 import weakref
@@ -27,7 +29,7 @@ from datetime import datetime, timedelta, timezone
 from pathlib import Path
 
 from . import _wire, types
-from ._grading import clean_up, whole
+from ._grading import clean_up, log, temporary_snapshot, whole
 from ._health import Healthcheck, laid_over
 from ._retries import Call, GraderRetries
 from ._transport import Delays
@@ -44,7 +46,7 @@ from .errors import (
     OutOfMemory,
     Unavailable,
 )
-from .sandbox import AsyncSandbox, Egress, _command
+from .sandbox import AsyncSandbox, AsyncSnapshot, Egress, _command
 from .types import GRADING_BOUND, Result, SandboxInfo
 
 #: Frameworks replace an image's CMD with a command that only keeps its container alive. A sandbox needs none.
@@ -62,15 +64,16 @@ _REMEMBERED = 600
 QUEUE = 600
 #: The errors that a sandbox can bring on itself. All others are faults of the cluster.
 _OWN_ERRORS = (AlreadyExists, CommandTimeout, Invalid, LimitExceeded, NotFound, OutOfMemory)
-_KILLED, _CANNOT_RUN, _NO_PROGRAM = 137, 126, 127
+KILLED, _CANNOT_RUN, _NO_PROGRAM = 137, 126, 127
 #: A file system refuses writes a little before its last block is used.
 _FULL = 0.99
+_VERIFIERS_DISK_MB = 1024
 _JOB_BEGAN_NS = time.time_ns()
 #: Times that are a millisecond apart still differ, and a day takes under a tenth of a second.
 _PRESSED = 1_000_000
 
-#: Snapshots' ids, each with the time until which it may be used.
-_prepared: dict[str, tuple[str, float]] = {}
+#: Snapshots' ids, each with the time until which it may be used. A task that cannot be forked has None.
+_prepared: dict[str, tuple[str | None, float]] = {}
 _preparing: weakref.WeakValueDictionary[tuple[object, str], asyncio.Lock] = weakref.WeakValueDictionary()
 
 
@@ -170,23 +173,25 @@ class Trial:
             identity: Names the job, and all that decides what `prepare` does.
             prepare: Runs in `box` before the ENTRYPOINT, in one of the trials only unless `shared` is false.
         """
-        if shared:
-            await self._fork(task, _digest(task, identity, self._settings(), no_cache), prepare, no_cache)
-        else:
-            await self._prepare(await self._build(task, no_cache), prepare)
-        await self._start_rest()
+        key = _digest(task, identity, self._settings(), no_cache)
+        is_fork = shared and await self._fork(task, key, prepare, no_cache)
+        if not is_fork:
+            await self._prepare(await self._build(task, no_cache and not shared), prepare)
+        if await self._start_rest() or not is_fork:
+            await self._recovery.save_start(self)
         self._begin_timing()
 
     def _settings(self) -> object:
         return self.container
 
-    async def _start_rest(self) -> None:
-        """Starts what must not run before the snapshot."""
+    async def _start_rest(self) -> bool:
+        """Starts what must not run before the snapshot, and says whether there was any."""
         argv, checks = await self._startup()
         if argv and not checks:
             command = await self._run_entrypoint(argv)
             if await self._give_head_start(command.id, command.pid) and (await command.wait()).exit_code != 0:
                 raise NotReady(f"the container's command has failed:\n{await self.box.log()}")
+        return bool(argv and not checks)
 
     async def restore(self, snapshot: str) -> None:
         """Starts the sandbox as a fork of that snapshot."""
@@ -213,18 +218,22 @@ class Trial:
         finally:
             await self.yard.close()
 
-    async def _fork(self, task: str, key: str, prepare: Callable[[], Awaitable[None]] | None, no_cache: bool) -> None:
+    async def _fork(self, task: str, key: str, prepare: Callable[[], Awaitable[None]] | None, no_cache: bool) -> bool:
+        """Returns False, with no sandbox, for a task that each trial must prepare by itself."""
         async with _preparing.setdefault((asyncio.get_running_loop(), key), asyncio.Lock()):
-            snapshot, until = _prepared.get(key, ("", 0))
+            snapshot, until = _prepared.get(key, (None, 0))
             if until < time.monotonic():
-                image = await self._build(task, no_cache and not snapshot)
+                image = await self._build(task, no_cache and not until)
                 snapshot = await self._find_or_prepare(key, image, prepare)
                 _prepared[key] = snapshot, time.monotonic() + _REMEMBERED
+        if snapshot is None:
+            return False
         try:
             await self._fork_from(snapshot)
         except NotFound:
             _prepared.pop(key, None)
             raise
+        return True
 
     async def _fork_from(self, snapshot: str) -> None:
         c, labels = self.container, {**self._labels, _LABEL_PREPARED: "", _LABEL_SOURCE: ""}
@@ -240,16 +249,20 @@ class Trial:
 
     async def _find_or_prepare(
         self, key: str, image: tuple[str, str], prepare: Callable[[], Awaitable[None]] | None
-    ) -> str:
+    ) -> str | None:
         label = {_LABEL_PREPARED: _digest(key, image)}
         needed_until = datetime.now(timezone.utc) + timedelta(seconds=2 * (_REMEMBERED + QUEUE))
         for found in await self.yard.snapshots(labels=label):
             # Somebody may have forked it to look at it, and what they saved has inherited the label.
             if found.labels.get(_LABEL_SOURCE) == found.sandbox and found.expires and found.expires > needed_until:
-                return found.id
+                return None if found.outside_connections else found.id
         await self._prepare(image, prepare)
         snapshot = await self.box.snapshot(labels={**label, _LABEL_SOURCE: self.box.id}, ttl=LIFE)
         await self.box.destroy()
+        if snapshot._outside:
+            log.warning("each trial is prepared by itself, as a fork would lose connections to %s", snapshot._outside)
+            await snapshot.delete()
+            return None
         return snapshot.id
 
     async def _prepare(self, image: tuple[str, str], prepare: Callable[[], Awaitable[None]] | None) -> None:
@@ -418,9 +431,14 @@ class Trial:
         """A sandbox can make its own snapshot slow, so the wait counts as routine, however long it is."""
         asked = time.monotonic()
         try:
-            return (await self.box.snapshot(ttl=ttl)).id
+            return self.note_save(await self.box.snapshot(ttl=ttl)).id
         finally:
             self._delays.routine += time.monotonic() - asked
+
+    def note_save(self, snapshot: AsyncSnapshot) -> AsyncSnapshot:
+        """Is for each snapshot of `box`, as a recovery starts from the last."""
+        self._recovery.is_possible = not snapshot._outside
+        return snapshot
 
     async def _check_exists(self, error: NotFound) -> None:
         try:
@@ -458,11 +476,10 @@ class Trial:
 
     def _count(self, report: _wire.Message) -> None:
         """Adds what an Exit or a Started says that its command has lost."""
-        result = _wire.result(report, b"", b"")
-        if report.get("stalled", {}).get("interrupted"):
-            self._delays.seconds += result.stalled - result.stalled_by.get("own", 0)
+        if report.get("stalled", {}).get("interrupted"):  # a reset or a harmed job takes none of its time
+            self._delays.seconds = math.inf
         else:
-            self._count_result(result)
+            self._count_result(_wire.result(report, b"", b""))
 
     def _count_result(self, result: Result) -> None:
         sharing = sum(result.stalled_by.get(cause, 0) for cause in ("cpu", "store", "host"))
@@ -526,6 +543,16 @@ class Trial:
         await clean_up(self.yard._transport, old.destroy())
         self._first_epoch = (await self.box.info()).epoch
 
+    async def enlarge_disk(self) -> bool:
+        """Goes on in a fork with room for a verifier's files, unless a fork would lack something."""
+        async with self.guarded() as box, contextlib.AsyncExitStack() as cleanup:
+            limit = (await self.review_before_fork()).spec.limits.disk_mb
+            snapshot = self.note_save(await temporary_snapshot(box, cleanup))
+            if not snapshot._outside:
+                self.container = replace(self.container, disk_mb=limit + _VERIFIERS_DISK_MB)
+                await self.go_on_in_fork(snapshot.id)
+        return not snapshot._outside
+
     def go_on_in(self, heir: AsyncSandbox, seconds: float) -> None:
         """Replaces `box` with what a recovery has given, which took that long."""
         self.box, self._first_epoch = heir, 1
@@ -549,7 +576,7 @@ class Trial:
         except (OutOfMemory, LimitExceeded) as error:
             if max_output and isinstance(error, LimitExceeded):
                 raise
-            return Result(_KILLED, error.stdout.encode(), f"{error.stderr}{error}\n".encode())
+            return Result(KILLED, error.stdout.encode(), f"{error.stderr}{error}\n".encode())
         except (Invalid, NotFound) as error:
             missing = str(error).startswith("cannot run") and "no such file" in str(error)
             return Result(_NO_PROGRAM if missing else _CANNOT_RUN, b"", f"{error}\n".encode())

@@ -61,19 +61,20 @@ class GraderRetries:
             return await call(trial.box)
 
     async def _snapshot(self, trial: Trial, cleanup: contextlib.AsyncExitStack) -> AsyncSnapshot | None:
-        """Returns None for a sandbox that is in use, is large or cannot be saved. That is still graded, but once."""
+        """Returns None for a sandbox that is in use, is large or cannot be forked whole. That is graded once."""
         if self._attempts == 1 or trial.open_calls > 1:
             return None
         usage = (await trial.review_before_fork()).usage
         if usage and usage.disk_bytes + usage.private_bytes > _MOST_SAVED:
             return None
         try:
-            return await temporary_snapshot(trial.box, cleanup)
+            snapshot = trial.note_save(await temporary_snapshot(trial.box, cleanup))
         except RETRIED:
             raise
         except ForkyardError as error:
             log.info("sandbox %s is graded with no retry: %s", trial.box.id, error)
             return None
+        return None if snapshot._outside else snapshot
 
     @contextlib.contextmanager
     def _delaying(self, began: float) -> Iterator[None]:

@@ -8,7 +8,7 @@ import os
 import time
 from typing import TYPE_CHECKING
 
-from ._grading import log
+from ._grading import RETRIED, log, temporary_snapshot
 from ._retries import Call
 from .errors import ForkyardError, Interrupted, Invalid, SandboxLost
 from .sandbox import AsyncSandbox
@@ -30,6 +30,21 @@ class TrialRecovery:
         if text not in ("", "replay"):
             raise Invalid(f"FORKYARD_RECOVER is `replay` or empty, and not {text!r}")
         self._left = _MOST_RECOVERIES if text else 0
+        #: False while the last save lacks the trial's start, or holds an outside connection, which a fork resets.
+        self.is_possible = True
+
+    async def save_start(self, trial: Trial) -> None:
+        """Saves what a trial's start has done, which no replay could: gateways start containers, and probes vary."""
+        if self._left == 0:
+            return
+        try:
+            async with contextlib.AsyncExitStack() as cleanup:
+                trial.note_save(await temporary_snapshot(trial.box, cleanup))
+        except RETRIED:
+            raise
+        except ForkyardError as error:
+            log.warning("sandbox %s cannot be recovered, as its start is not saved: %s", trial.box.id, error)
+            self.is_possible = False
 
     def around(self, trial: Trial, call: Call, grading: bool) -> Call:
         """A grader that is interrupted has had its own retries."""
@@ -39,10 +54,12 @@ class TrialRecovery:
     async def _call(self, trial: Trial, call: Call, faults: tuple[type[ForkyardError], ...]) -> Result:
         while self._left > 0:
             box, began = trial.box, time.monotonic()
-            watching = asyncio.create_task(_recover_if_silent(box))
+            watching = asyncio.create_task(self._recover_if_silent(box))
             try:
                 return await call(box)
             except faults as fault:
+                if not self.is_possible:
+                    raise
                 try:
                     await self._go_on(trial, box, began)
                 except ForkyardError as error:
@@ -64,9 +81,8 @@ class TrialRecovery:
             self._left -= 1
             trial.go_on_in(heir, time.monotonic() - began)
 
-
-async def _recover_if_silent(box: AsyncSandbox) -> None:
-    """That ends the open call, which then finds the same recovery. If it is refused, the call waits for its host."""
-    with contextlib.suppress(ForkyardError):
-        if await box.wait_until_silent():
-            await box._recovery.run(box, replay=True, hands_over=False)
+    async def _recover_if_silent(self, box: AsyncSandbox) -> None:
+        """That ends the open call, which then finds the same recovery. If it is refused, the call waits on."""
+        with contextlib.suppress(ForkyardError):
+            if await box.wait_until_silent() and self.is_possible:
+                await box._recovery.run(box, replay=True, hands_over=False)

@@ -22,9 +22,9 @@ from pydantic import Field
 
 from . import _copy
 from ._compose_trial import ComposeTrial, read_services, trial_of
-from ._container import IDLE, Container, NotReady, Trial, Unsupported, is_fault
+from ._container import IDLE, KILLED, Container, NotReady, Trial, Unsupported, is_fault
 from ._health import Healthcheck
-from .errors import CommandTimeout, ForkyardError, Invalid, NotFound
+from .errors import CommandTimeout, ForkyardError, Invalid, LimitExceeded, NotFound
 from .sandbox import AsyncSandbox, Egress
 
 _MAIN = "main"
@@ -284,6 +284,8 @@ class ForkyardEnvironment(BaseEnvironment):
                     grading=self._is_grading(command),
                     container=service,
                 )
+                if result.exit_code == KILLED and _HOUSEKEEPING.fullmatch(command):
+                    raise self._cannot_verify(result.stderr.strip())
         except CommandTimeout as error:
             raise RuntimeError(f"Command timed out after {timeout_sec} seconds") from error
         if callback := self._output_callback():
@@ -298,9 +300,24 @@ class ForkyardEnvironment(BaseEnvironment):
             await self._upload(box, source_path, target_path)
 
     async def upload_dir(self, source_dir: Path | str, target_dir: str) -> None:
+        if target_dir.rstrip("/") != "/tests":
+            return await self.upload_file(source_dir, target_dir)
+        try:
+            await self._upload_tests(source_dir, target_dir)
+        except LimitExceeded as error:  # the agent has filled the disk that its task gives it
+            with self._translating():
+                if "no space left" not in str(error) or not await self._started.enlarge_disk():
+                    raise self._cannot_verify(error) from error
+            await self._upload_tests(source_dir, target_dir)
+
+    def _cannot_verify(self, why: object) -> ForkyardError:
+        """Fails the whole trial. Harbor would only leave this step out of the mean, which rewards the agent."""
+        trial = self._started
+        trial.fault = trial.fault or ForkyardError(f"the verifier cannot start at the trial's own limit: {why}")
+        return trial.fault
+
+    async def _upload_tests(self, source_dir: Path | str, target_dir: str) -> None:
         async with self._sandbox() as box:
-            if target_dir.rstrip("/") != "/tests":
-                return await self._upload(box, source_dir, target_dir)
             # The agent may have left a link to its answer there. It must not own them, yet the verifier must read them.
             verifier = self._resolve_user(None)
             if verifier is None:

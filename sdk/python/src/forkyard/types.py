@@ -164,6 +164,8 @@ class SnapshotInfo:
     logical_bytes: int
     #: Why it was not restored on trial before it was saved, so that a fork may raise Incompatible. It is usually empty.
     untried: str = ""
+    #: Up to 16 addresses outside to which its programs had connections. Every fork finds those reset.
+    outside_connections: list[str] = field(default_factory=list)
 
 
 @dataclass(frozen=True)
