@@ -244,15 +244,15 @@ func (c *capture) survey(space *addressSpace) (s survey, err error) {
 	if s.previous != nil {
 		space.untracked = space.untracked.intersect(s.previous.written)
 	}
-	if space.paged != nil {
+	if c.count != nil {
+		s.present, err = presentBytes(space.pid)
+	}
+	if err == nil && space.paged != nil {
 		purpose := pager.ForAnything
 		if c.options.RunsOn && c.count == nil {
 			purpose = pager.ForViews
 		}
 		s.paged, err = scanPaged(space.paged, space.pid, space.maps, nil, purpose)
-	}
-	if err == nil && c.count != nil {
-		s.present, err = presentBytes(space.pid)
 	}
 	if err == nil && c.count != nil && c.sandbox.level >= level.Four {
 		s.versioned, err = findVersions(space, s)

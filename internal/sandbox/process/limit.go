@@ -32,16 +32,12 @@ func (s *Sandbox) EnforceLimit(ctx context.Context, limit uint64, killing, count
 	var pageTables, largest, ours uint64
 	var victim *frozenProcess
 	err = f.visitEach(ctx, 0, func(v *visit) (err error) {
-		var stopped *pager.Stopped
-		if v.paged != nil {
-			if stopped, err = v.paged.Scan(v.process.pid, pagedRanges(v.maps), pager.ForAnything); err != nil {
-				return err
-			}
-		}
 		tables := v.process.threads[0].status.Uint("VmPTE", 10) << 10
 		pageTables += tables
 		ours += oursInEach // a zombie is not visited, and earns nothing
-		size, err := count.add(v.process.pid, v.paged, stopped)
+		size, err := count.add(v.process.pid, v.paged, func() (*pager.Stopped, error) {
+			return v.paged.Scan(v.process.pid, pagedRanges(v.maps), pager.ForAnything)
+		})
 		if size += tables + sharedBytes(v.process.pid, v.maps); size > largest {
 			victim, largest = v.process, size
 		}
@@ -122,15 +118,21 @@ type memoryCount struct {
 	present, copied uint64
 }
 
-// add returns the size of one more process. space and stopped are nil if it has no paged memory.
-func (c *memoryCount) add(pid int, space *pager.Space, stopped *pager.Stopped) (size uint64, err error) {
-	if size, err = presentBytes(pid); err != nil {
+// add returns the size of one more process. space is nil if it has no paged memory.
+func (c *memoryCount) add(pid int, space *pager.Space, scan func() (*pager.Stopped, error)) (size uint64, err error) {
+	var stopped *pager.Stopped
+	if size, err = presentBytes(pid); err == nil && space != nil {
+		stopped, err = scan()
+	}
+	if err != nil {
 		return 0, err
 	}
 	return c.addPresent(size, space, stopped), nil
 }
 
 // presentBytes is a process's share of its private pages. The kernel walks its page tables for that.
+// It must come before the scan that finds the pager's copies. Reading ahead goes on in a stopped process, and a page that it
+// installed after the scan would count twice.
 func presentBytes(pid int) (uint64, error) {
 	rollup, err := tracee.ReadFields(pid, "smaps_rollup")
 	return rollup.Uint("Pss_Anon", 10) << 10, err
