@@ -19,8 +19,10 @@ import (
 type seenThread struct {
 	// slept is the last wait that was not Runnable.
 	wait, slept stall.Wait
-	process     int
-	session     uint32
+	// queued says that this look has found it in a core's queue.
+	queued  bool
+	process int
+	session uint32
 	// runs counts the times that it has been given a core, and ran is how long it has had one.
 	runs int
 	ran  time.Duration
@@ -49,10 +51,12 @@ func (w *threadWatch) look(r *run, now time.Time, elapsed time.Duration) stall.L
 	threads := make(map[int]seenThread, len(w.threads))
 	var ran time.Duration
 	var resting []int
-	cores, changed := coreUse{}, false
-	for _, id := range r.jail.Cgroup().ThreadIDs() {
+	var queued int
+	cores, ids := coreUse{}, r.jail.Cgroup().ThreadIDs()
+	changed := len(ids) != len(w.threads) || slices.ContainsFunc(ids, func(id int) bool { return w.threads[id].since.IsZero() })
+	for _, id := range ids {
 		was := w.threads[id]
-		t, delayed, alive := r.lookAtThread(id, was, now, elapsed)
+		t, delayed, alive := r.lookAtThread(id, was, now, elapsed, changed)
 		if !alive {
 			continue
 		}
@@ -61,8 +65,10 @@ func (w *threadWatch) look(r *run, now time.Time, elapsed time.Duration) stall.L
 			resting = append(resting, id)
 		}
 		ran += max(t.ran-was.ran, 0)
-		changed = changed || was.since.IsZero()
-		cores.add(id, max(t.ran-was.ran, 0), delayed, t.wait == stall.Runnable)
+		cores.add(id, max(t.ran-was.ran, 0), delayed, t.queued)
+		if t.queued {
+			queued++
+		}
 		look.Threads[t.wait]++
 		if t.wait.OnHost() {
 			look.Answers += max(t.runs-was.runs, 0)
@@ -72,8 +78,8 @@ func (w *threadWatch) look(r *run, now time.Time, elapsed time.Duration) stall.L
 	r.processes.NoteAsleep(resting, func(id int) bool { _, ok := threads[id]; return ok }, now)
 	// Processes that began and ended between two looks have left only their CPU time.
 	unseen := max(look.Used-ran, 0)
-	uncounted := w.uncounted(look, cores.delayed())
-	if !changed && unseen == 0 && len(threads) == len(w.threads) { // the kernel's counts are exact
+	uncounted := w.uncounted(look, queued, cores.delayedByOthers(elapsed, unseen, 0))
+	if !changed && unseen <= look.Used/2 { // the kernel's counts will do
 		uncounted = 0
 	}
 	look.Delayed = cores.delayedByOthers(elapsed, unseen, uncounted)
@@ -82,11 +88,11 @@ func (w *threadWatch) look(r *run, now time.Time, elapsed time.Duration) stall.L
 }
 
 // uncounted estimates the waits for cores that the kernel has not told of, because they are not over or their threads have ended.
-// A thread that is runnable at a look is taken to have been so since the one before, and whatever of that it has not run it has waited.
+// A thread that is in a core's queue at a look is taken to have been there since the one before, and whatever of that it has not run it has waited.
 // That is right on average, but only if the looks that find too little are set against those that find too much.
-func (w *threadWatch) uncounted(look stall.Look, counted time.Duration) time.Duration {
+func (w *threadWatch) uncounted(look stall.Look, queued int, counted time.Duration) time.Duration {
 	const remembered = 6 // looks; a longer memory would hide the waits that follow
-	beyond := time.Duration(look.Threads[stall.Runnable])*look.Elapsed - look.Used - counted - w.overcounted
+	beyond := time.Duration(queued)*look.Elapsed - look.Used - counted - w.overcounted
 	w.overcounted = min(max(-beyond, 0), remembered*stall.Interval)
 	return max(beyond, 0)
 }
@@ -109,13 +115,6 @@ func (c coreUse) add(thread int, ran, delayed time.Duration, runnable bool) {
 	}
 }
 
-func (c coreUse) delayed() (all time.Duration) {
-	for _, use := range c {
-		all += use.delayed
-	}
-	return all
-}
-
 // delayedByOthers leaves out the waits for cores that the sandbox itself had, as when it pins two threads to one.
 // The uncounted ones go to the threads that are runnable.
 func (c coreUse) delayedByOthers(elapsed, unseen, uncounted time.Duration) (delayed time.Duration) {
@@ -129,25 +128,28 @@ func (c coreUse) delayedByOthers(elapsed, unseen, uncounted time.Duration) (dela
 				}
 			}
 		}
-		share := min(uncounted, time.Duration(use.runnable)*elapsed)
+		share := min(uncounted, max(time.Duration(use.runnable)*elapsed-use.ran-use.delayed, 0))
 		uncounted -= share
 		delayed += max(min(use.delayed+share, others), 0)
 	}
 	return delayed
 }
 
-// lookAtThread also returns how long the thread has waited for a core since it was as given.
-func (r *run) lookAtThread(id int, was seenThread, now time.Time, elapsed time.Duration) (t seenThread, delayed time.Duration, alive bool) {
+// lookAtThread also returns how long the thread has waited for a core since it was as given. One that has not run since it
+// slept may have been woken, as by its child's end. Unless thorough, that shows only once it has had a core.
+func (r *run) lookAtThread(id int, was seenThread, now time.Time, elapsed time.Duration, thorough bool) (t seenThread, delayed time.Duration, alive bool) {
 	var delay time.Duration
 	t = was
+	t.queued = false
 	counts, _ := tracee.ReadFile(id, "schedstat") // one that has ended has none
 	if _, err := fmt.Sscan(counts, &t.ran, &delay, &t.runs); err != nil {
 		return t, 0, false
 	}
 	moved := was.since.IsZero() || t.runs != was.runs || t.ran != was.ran
-	if moved || was.wait != stall.Asleep {
+	if moved || was.wait != stall.Asleep || thorough {
 		status, _ := tracee.ReadFields(id, "status")
-		t.wait, t.process, t.session = stall.WaitAgain(id, status, was.slept), int(status.Uint("Tgid", 10)), r.processes.SessionOf(id, status)
+		t.wait, t.queued = stall.WaitAgain(id, status, was.slept)
+		t.process, t.session = int(status.Uint("Tgid", 10)), r.processes.SessionOf(id, status)
 		if t.wait != stall.Runnable {
 			t.slept = t.wait
 		}

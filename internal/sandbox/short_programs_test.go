@@ -42,10 +42,11 @@ func TestAProgramThatHasItsCoreIsExcusedLittle(t *testing.T) {
 		random := rand.New(rand.NewPCG(1, 2))
 		for range looks {
 			look := stall.Look{Elapsed: stall.Interval, Used: time.Duration(running * float64(stall.Interval))}
+			queued := 0
 			if random.Float64() < running {
-				look.Threads[stall.Runnable] = 1
+				queued = 1
 			}
-			excused += w.uncounted(look, 0)
+			excused += w.uncounted(look, queued, 0)
 		}
 		if excused > looks*stall.Interval/40 {
 			t.Errorf("with a core for %v of the time, it was excused %v of %v", running, excused, looks*stall.Interval)

@@ -8,20 +8,25 @@ import (
 )
 
 // WaitOf judges a thread by its status, and by the function in which it sleeps.
-func WaitOf(thread int, status tracee.Fields) Wait { return WaitAgain(thread, status, Asleep) }
+func WaitOf(thread int, status tracee.Fields) Wait {
+	wait, _ := WaitAgain(thread, status, Asleep)
+	return wait
+}
 
 // WaitAgain is WaitOf for a thread whose last sleep is known. The kernel names no function for one that has only just gone to sleep, or
 // has been woken since its status was read. Among many short waits that is often so, and it is then taken to sleep as it last did.
-func WaitAgain(thread int, status tracee.Fields, last Wait) Wait {
+// queued says that it is in a core's queue, as such a thread is. It stays there for long only while others have that core.
+func WaitAgain(thread int, status tracee.Fields, last Wait) (wait Wait, queued bool) {
 	state := status.Get("State")
 	if strings.HasPrefix(state, "R") {
-		return Runnable
+		return Runnable, true
 	}
 	function, _ := tracee.ReadFile(thread, "wchan") // one that has ended waits for nothing
-	if strings.TrimSpace(function) == "0" && last != Asleep && (strings.HasPrefix(state, "S") || strings.HasPrefix(state, "D")) {
-		return last
+	queued = strings.TrimSpace(function) == "0" && (strings.HasPrefix(state, "S") || strings.HasPrefix(state, "D"))
+	if queued && last != Asleep {
+		return last, true
 	}
-	return waitIn(state, function)
+	return waitIn(state, function), queued
 }
 
 func waitIn(state, function string) Wait {
