@@ -18,6 +18,7 @@ A goroutine that is preempted goes to the global queue, which Go looks at once i
 
 **Why the timers went.** Page faults and each `exec` wait for the daemon's goroutines, which are as late as the beat. So `timeout 2 program` could exit with 124 and be scored, where it used to be `Interrupted`.
 A wrong reward is worse than a needless interruption, so the lateness itself has to go.
+It did not go, and [timers came back](bugs/a-busy-daemon-is-called-suspended.md) with a rule for that case.
 
 ## Slow packs that nobody was reading
 The store counts as silent when one read has waited twice as long as those that are being answered. A saturated Ceph always has such a read, since its disks' queues differ.

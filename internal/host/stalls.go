@@ -14,6 +14,9 @@ func (h *Host) reportStalls() {
 	var reopened func() // nil while the fence is open
 	for lastOpen := time.Now(); tick.Sleep(h.life, 0); {
 		stalls.Beat()
+		if !h.runtime.Health().Idle() {
+			stalls.KeepVigil()
+		}
 		if h.cutOff() && reopened == nil {
 			h.runtime.NoteCutOff(lastOpen)
 		}

@@ -62,6 +62,9 @@ func (c *clock) read() jail.Clocks { return jail.HostClocks().Add(c.offsets()) }
 func (l *launcher) noteRewind(by time.Duration) {
 	s := l.sandbox
 	s.commands.Rewind(by, func() { s.clock.rewound.Add(int64(by)) })
+	if len(s.jobs.agenda.GetWallDeadlines()) == 0 { // that clock cannot be put back
+		s.stalls.Rewind(by)
+	}
 }
 
 // noteOverrun is for the part of a restore in which the clocks could not be stopped.

@@ -89,6 +89,10 @@ func (c *command) stalled() *api.Stalled {
 	if c.account != nil {
 		lost = c.account.Lost()
 	}
+	// While the daemon is late, nothing is looked at in time to see a timer fall due.
+	if code := c.Exit.GetCode(); lost.Unserved > stall.Tolerated && (code == alarmCode || code == timeoutCode) {
+		lost.Interruption = cmp.Or(lost.Interruption, "its host's daemon was far behind with its work"+timerFellDue)
+	}
 	stalled := &api.Stalled{Interrupted: lost.Interruption != "", Reason: lost.Interruption}
 	for cause, us := range causeFields(stalled) {
 		*us = lost.By[cause].Microseconds()

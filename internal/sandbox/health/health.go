@@ -170,10 +170,13 @@ func (m *Monitor) Run(ctx context.Context) {
 	}
 }
 
+// Idle reports whether no sandbox is active or has a command.
+func (m *Monitor) Idle() bool { return m.config.Idle != nil && m.config.Idle() }
+
 // mayWait reports whether the last Status will do, as all was well and no command can be losing time.
 func (m *Monitor) mayWait() bool {
 	s := m.Status()
-	return m.config.Idle != nil && m.config.Idle() && time.Since(s.At) < DiskProbeInterval && s.Outage.Reason == "" && !s.Store.Busy
+	return m.Idle() && time.Since(s.At) < DiskProbeInterval && s.Outage.Reason == "" && !s.Store.Busy
 }
 
 func offer(to chan<- struct{}) {

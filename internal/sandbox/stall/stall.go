@@ -11,7 +11,7 @@
 //   - An instant is charged to at most one cause: the first, in the order of the
 //     constants, of the holds in force.
 //   - An Account is never charged for time before it was opened, and a charge is
-//     never taken back.
+//     never taken back. Meter.Rewind only changes its cause.
 //
 // Lock order: there is one lock, Tracker.mu, and nothing is called while it is held.
 package stall
@@ -78,6 +78,8 @@ type Lost struct {
 	// Fetching is the part of that which was for the store, and Fetched how many bytes it has had for it.
 	Fetching time.Duration
 	Fetched  int64
+	// Unserved is the part of By[CPU] in which the daemon was late with everything.
+	Unserved time.Duration
 	// Interruption is the reason of the first fault that lasted longer than Tolerated, or was given to Interrupt.
 	Interruption string
 }
@@ -159,9 +161,11 @@ func (s *scope) removeLocked(h *hold, at time.Time) {
 type Tracker struct {
 	scope
 
+	pulse pulse
+
 	mu sync.Mutex
-	// lastBeat is when this process was last known to run. It is zero before the first Beat.
-	lastBeat    time.Time
+	// lateUntil is how far the present late beat has been charged.
+	lateUntil   time.Time
 	standstills int
 	// silentFrom and silentUntil are of the last of those.
 	silentFrom, silentUntil time.Time
@@ -170,35 +174,9 @@ type Tracker struct {
 // NewTracker returns a Tracker with no holds.
 func NewTracker() *Tracker {
 	t := &Tracker{}
+	t.pulse.epoch = time.Now().Add(-time.Nanosecond)
 	t.scope = scope{tracker: t, accounts: map[*Account]struct{}{}}
 	return t
-}
-
-// Beat says that this process is running. From the first call on, a silence
-// longer than LeastSilence counts as a stall of the host.
-func (t *Tracker) Beat() {
-	now := t.lock()
-	defer t.mu.Unlock()
-	t.lastBeat = now
-}
-
-// lock takes mu, and returns the time. When a stopped process runs again, its
-// overdue timers fire in any order. So whoever comes first charges for the silence.
-func (t *Tracker) lock() time.Time {
-	t.mu.Lock()
-	now := time.Now()
-	if !t.lastBeat.IsZero() && now.Sub(t.lastBeat) > LeastSilence {
-		silence := &hold{Silence, "its host was suspended"}
-		t.standstills++
-		t.silentFrom, t.silentUntil = t.lastBeat, now
-		for a := range t.accounts {
-			a.stoodStill = cmp.Or(a.stoodStill, t.lastBeat)
-		}
-		t.addLocked(silence, t.lastBeat)
-		t.removeLocked(silence, now)
-		t.lastBeat = now
-	}
-	return now
 }
 
 // Standstills counts the silences of this process.
@@ -230,11 +208,12 @@ type Meter struct {
 	// outage is the one that it waited for at its last look, which was at lookedAt.
 	outage   Outage
 	lookedAt time.Time
+	made     time.Time
 }
 
 // NewMeter returns the Meter of a new sandbox.
 func (t *Tracker) NewMeter() *Meter {
-	m := &Meter{scope: scope{tracker: t, accounts: map[*Account]struct{}{}}}
+	m := &Meter{scope: scope{tracker: t, accounts: map[*Account]struct{}{}}, made: time.Now()}
 	m.own, m.total = m.Open(Lost{}), m.Open(Lost{})
 	return m
 }
@@ -296,7 +275,25 @@ func (m *Meter) Interrupt(reason string) {
 	m.tracker.lock()
 	defer m.tracker.mu.Unlock()
 	for a := range m.accounts {
-		a.lost.Interruption = cmp.Or(a.lost.Interruption, reason)
+		a.interruptLocked(reason)
+	}
+}
+
+// Rewind is for a restore that has put the sandbox's clocks back by that much. If that is all of its time on this host, its programs
+// cannot have noticed any fault so far. The time stays lost, as a pause.
+func (m *Meter) Rewind(by time.Duration) {
+	now := m.tracker.lock()
+	defer m.tracker.mu.Unlock()
+	if now.Sub(m.made)-by > LeastSilence {
+		return
+	}
+	for a := range m.accounts {
+		a.chargeLocked(now)
+		for _, fault := range []Cause{Fence, Store, Host} {
+			a.lost.By[Pause] += a.lost.By[fault] - a.opened[fault]
+			a.lost.By[fault] = a.opened[fault]
+		}
+		a.lost.Interruption, a.stretch, a.arrears, a.lastFault, a.lastInterruption = a.harm, 0, 0, fault{}, fault{}
 	}
 }
 
@@ -412,6 +409,9 @@ func (m *Meter) inForceLocked(more ...*hold) hold {
 type Account struct {
 	meter *Meter
 	lost  Lost
+	// opened is what it had lost when it was opened. harm is the first interruption that no lost time on this host has caused.
+	opened [none]time.Duration
+	harm   string
 	// through is how far lost has been counted, and stretch how long faults had lasted by then without a break.
 	through time.Time
 	stretch time.Duration
@@ -490,7 +490,7 @@ func (a *Account) heldUntilLocked(until time.Time) time.Duration {
 func (m *Meter) Open(before Lost) *Account {
 	now := m.tracker.lock()
 	defer m.tracker.mu.Unlock()
-	a := &Account{meter: m, lost: before, through: now}
+	a := &Account{meter: m, lost: before, opened: before.By, harm: before.Interruption, through: now}
 	if m.total != nil {
 		a.heldAtOpen = m.total.heldUntilLocked(now)
 	}
@@ -503,7 +503,11 @@ func (m *Meter) Open(before Lost) *Account {
 func (a *Account) Interrupt(reason string) {
 	a.meter.tracker.lock()
 	defer a.meter.tracker.mu.Unlock()
-	a.lost.Interruption = cmp.Or(a.lost.Interruption, reason)
+	a.interruptLocked(reason)
+}
+
+func (a *Account) interruptLocked(reason string) {
+	a.lost.Interruption, a.harm = cmp.Or(a.lost.Interruption, reason), cmp.Or(a.harm, reason)
 }
 
 // Settle keeps BeginAt from reaching back before now, for a command that has been judged on what it had lost.

@@ -30,6 +30,7 @@ const (
 	// LeastSilence is how long the daemon or the store must have been silent for that to be an outage.
 	LeastSilence = 300 * time.Millisecond
 	// LeastFilesSilence is the same for lazyfs while none of its threads runs or wants to, and BusyFilesSilence while one does.
+	// The latter is also for a daemon that runs, but does not get round to its beat.
 	LeastFilesSilence, BusyFilesSilence = 100 * time.Millisecond, 5 * time.Second
 	// LeastDiskSilence is the same for a disk that ends no write at all, and BlindDiskSilence for one that cannot tell us that.
 	LeastDiskSilence, BlindDiskSilence = time.Second, 5 * time.Second
