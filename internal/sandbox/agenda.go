@@ -54,7 +54,7 @@ func (j *jobs) reviewStandstill() {
 	j.reviewing.Lock()
 	defer j.reviewing.Unlock()
 	since := s.stalls.TakeStandstill()
-	if since.IsZero() {
+	if since.IsZero() || s.is(starting) { // so far only a restore has run in it, and reviewAgenda follows that
 		return
 	}
 	r, activity := s.current(), s.Activity()
@@ -79,7 +79,7 @@ func (j *jobs) reviewStandstill() {
 		ran, idleFrom = r.processes.RanSince(stopped), stopped
 	}
 	hasReaped := func(j *jail.Jail) bool { return ran(j.PID()) && !initIsIdleSince(j, idleFrom) }
-	if !s.is(starting) && !awaited && ended == nil && slices.ContainsFunc(r.jail.Containers(), hasReaped) {
+	if !awaited && ended == nil && slices.ContainsFunc(r.jail.Containers(), hasReaped) {
 		sessions = append(sessions, 0)
 	}
 	s.commands.MarkHeldUp(since, sessions)
