@@ -114,8 +114,8 @@ type queue struct {
 	// These have the families and the texts of the long commands that compute.
 	slowFamilies map[string]bool
 	slowTexts    map[uint64]bool
-	// sleepers are the bounded commands that have computed after a sleep.
-	sleepers byText[bool]
+	// sleepers has the longest sleep after which each bounded command has computed.
+	sleepers byText[time.Duration]
 	wayOut   wayOut
 	// protected is the memory of the sandboxes whose turn it is, as they are expected to hold it.
 	protected uint64

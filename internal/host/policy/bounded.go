@@ -10,13 +10,13 @@ import (
 // A bound counts any shortfall from the cores that a sandbox is owed, and a test suite wants those only after a serial start.
 // So such a command reserves them all, and waits until the others that have a bound leave it that many (journal/max-lost.md).
 //
-// One that sleeps for longer than it has computed gives them back, unless the same command has been seen to want them again.
+// One that sleeps for longer than it has computed gives them back. If the same command has wanted them again after a sleep, it
+// keeps them for twice as long as that was.
 
 // A reservation is a bounded command's claim on cores.
 type reservation struct {
-	// credit is how long it may sleep and keep its cores. lapsed says that it has had none left.
-	credit time.Duration
-	lapsed bool
+	// credit is how long it may sleep and keep its cores. slept is for how long it has had none left.
+	credit, slept time.Duration
 }
 
 // owed is how many cores a bounded command reserves.
@@ -40,7 +40,7 @@ func (p *Policy) reserved(now time.Duration, h *slotHistory) (cores float64) {
 		// One that wants every core must leave room for another.
 		owed := p.owed(r)
 		cores = max(cores, min(h.demand, float64(max(p.sample.Cores-owed, owed))))
-		if r.reservation.credit > 0 || !h.blocked && (r.unmeasuredUntil != 0 || p.queue.sleepers[r.Text]) {
+		if r.reservation.credit > 0 || !h.blocked && (r.unmeasuredUntil != 0 || r.reservation.slept < 2*p.queue.sleepers[r.Text]) {
 			cores = max(cores, float64(owed))
 		}
 	}
@@ -51,13 +51,12 @@ func (p *Policy) reserved(now time.Duration, h *slotHistory) (cores float64) {
 func (p *Policy) followReservation(r *request, demand float64, elapsed time.Duration) {
 	claim := &r.reservation
 	if math.Round(demand) == 0 {
-		claim.credit = max(claim.credit-elapsed, 0)
-		claim.lapsed = claim.lapsed || claim.credit == 0
+		claim.credit, claim.slept = max(claim.credit-elapsed, 0), claim.slept+max(elapsed-claim.credit, 0)
 		return
 	}
 	claim.credit = min(claim.credit+elapsed, p.settings.Turn)
-	if claim.lapsed && claim.credit >= p.settings.GrowthPause && r.Text != 0 {
-		p.queue.sleepers.set(r.Text, true)
+	if claim.slept > p.queue.sleepers[r.Text] && claim.credit >= p.settings.GrowthPause && r.Text != 0 {
+		p.queue.sleepers.set(r.Text, claim.slept)
 	}
 }
 

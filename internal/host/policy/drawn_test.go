@@ -334,3 +334,17 @@ func TestSiblingsWaitForWhatTheSameCommandHasNeeded(t *testing.T) {
 		}
 	})
 }
+
+func TestGradersThatHangAsleepKeepNobodyWaiting(t *testing.T) {
+	forEachDraw(t, func(t *testing.T, d *drawnHost) {
+		request, start := Request{Bounded: true, CPUs: 2, Text: 1}, stage{length: 2*time.Second + d.upTo(2*time.Second)}
+		d.run(time.Minute, d.add(1, 0, request, start, d.parallelStage()))
+		d.add(max(d.host.Cores/2, 1), 0, request, stage{length: never})
+		others := d.add(4, time.Second/4, Request{Bounded: true, CPUs: 2}, echo)
+		d.run(5*time.Second, others)
+		if ticket, granted := d.policy.Ask(d.host.Now, Request{Kind: Group, Count: 2}); !slices.Contains(granted, ticket) {
+			t.Fatalf("a new group waits: %v", d.policy.Why(ticket))
+		}
+		d.mustStartWithin(t, 10*time.Second, others)
+	})
+}

@@ -96,7 +96,7 @@ func New(settings Settings) *Policy {
 		history:  map[ID]*history{},
 		growth:   growthState{families: map[string]*family{}},
 		queue: queue{
-			granted: map[Ticket]*request{}, slowFamilies: map[string]bool{}, slowTexts: map[uint64]bool{}, sleepers: byText[bool]{},
+			granted: map[Ticket]*request{}, slowFamilies: map[string]bool{}, slowTexts: map[uint64]bool{}, sleepers: byText[time.Duration]{},
 			longIdle: settings.FirstLongIdle,
 		},
 	}

@@ -101,6 +101,8 @@ func (p *Policy) waitsForHost(r *request) bool {
 		return r.Kind == Wake
 	case r.Replayed || r.why == Pausing:
 		return false
+	case r.Bounded && r.why == CoresBusy && 2*math.Round(p.queue.slots.demand) < float64(p.sample.Cores): // they are only reserved
+		return false
 	case r.why == Growth:
 		return p.isKnownToGrow(r)
 	}
