@@ -62,6 +62,7 @@ var gauges sync.Map
 type containerGauge struct {
 	*gauge
 	container int
+	first     *firstProcess
 }
 
 func newGauge(s *Sandbox) *gauge {
@@ -87,7 +88,7 @@ func (l *launcher) liveFiles(g *gauge, container int) map[string]string {
 func (g *gauge) watch(r *run) {
 	g.run, g.loadsAt = r, time.Now()
 	for i := range r.jail.Containers() {
-		gauges.Store(g.id+uint64(i), containerGauge{g, i})
+		gauges.Store(g.id+uint64(i), containerGauge{g, i, new(firstProcess)})
 	}
 }
 

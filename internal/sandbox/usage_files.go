@@ -3,6 +3,7 @@ package sandbox
 import (
 	"fmt"
 	"strings"
+	"sync"
 
 	"github.com/forkyard/forkyard/internal/sandbox/jail"
 )
@@ -13,13 +14,32 @@ import (
 // environ is what a container's first process would have been given. Only root and the sandbox's own user may read it.
 // reader is the host's id for a user.
 func (g containerGauge) environ(reader uint32) []byte {
-	variables, user, err := g.sandbox.commands.Defaults(g.container)
+	text, user, err := g.first.get(g.sandbox, g.container)
 	root := uint32(g.run.jail.FirstID())
 	mayRead := reader == root || user < jail.OwnIDs && reader == root+user
 	if err != nil || !mayRead {
 		return nil
 	}
-	return []byte(strings.Join(variables, "\x00") + "\x00")
+	return text
+}
+
+// firstProcess has the environment and the user of a container's first process. They are worked out once, as that reads the sandbox's accounts.
+type firstProcess struct {
+	mu      sync.Mutex
+	environ []byte
+	user    uint32
+}
+
+func (p *firstProcess) get(s *Sandbox, container int) (environ []byte, user uint32, err error) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.environ == nil {
+		var variables []string
+		if variables, p.user, err = s.commands.Defaults(container); err == nil {
+			p.environ = []byte(strings.Join(variables, "\x00") + "\x00")
+		}
+	}
+	return p.environ, p.user, err
 }
 
 // memoryEvents counts each kill as one meeting with the limit, as no page cache is shown that could have given way first.

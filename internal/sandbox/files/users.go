@@ -1,11 +1,13 @@
 package files
 
 import (
+	"bufio"
+	"bytes"
 	"errors"
 	"io"
-	"slices"
 	"strconv"
 	"strings"
+	"unicode/utf8"
 
 	"golang.org/x/sys/unix"
 
@@ -27,29 +29,34 @@ func (root Root) LookUpUser(spec string) (User, error) {
 	if spec == "" || spec == "root" || spec == "0" {
 		return rootUser, nil
 	}
-	accounts, err := root.readTable("/etc/passwd", 6)
-	if err != nil {
-		return User{}, err
-	}
-	groups, err := root.readTable("/etc/group", 4)
-	if err != nil {
-		return User{}, err
-	}
 	name, group, hasGroup := strings.Cut(spec, ":")
 	u, uid, gid := User{Name: name, Home: "/"}, name, "0"
-	if i := slices.IndexFunc(accounts, func(f []string) bool { return f[0] == name || f[2] == name }); i >= 0 {
-		u.Name, uid, gid, u.Home = accounts[i][0], accounts[i][2], accounts[i][3], accounts[i][5]
+	err := root.scanTable("/etc/passwd", 6, func(f [][]byte) (more bool) {
+		if string(f[0]) != name && string(f[2]) != name {
+			return true
+		}
+		u.Name, uid, gid, u.Home = string(f[0]), string(f[2]), string(f[3]), string(f[5])
+		return false
+	})
+	if err != nil {
+		return User{}, err
 	}
 	if hasGroup {
 		gid = group
 	}
-	for _, f := range groups {
-		if hasGroup && f[0] == group {
-			gid = f[2]
+	err = root.scanTable("/etc/group", 4, func(f [][]byte) (more bool) {
+		if hasGroup && string(f[0]) == group {
+			gid = string(f[2])
 		}
-		if id, ok := parseID(f[2]); ok && !hasGroup && slices.Contains(strings.Split(f[3], ","), u.Name) {
-			u.Groups = append(u.Groups, id)
+		if !hasGroup && lists(f[3], u.Name) {
+			if id, ok := parseID(string(f[2])); ok {
+				u.Groups = append(u.Groups, id)
+			}
 		}
+		return true
+	})
+	if err != nil {
+		return User{}, err
 	}
 	var knownUser, knownGroup bool
 	u.UID, knownUser = parseID(uid)
@@ -65,20 +72,39 @@ func parseID(s string) (uint32, bool) {
 	return uint32(id), err == nil && id < jail.AllIDs
 }
 
-// readTable returns the lines of a file like /etc/passwd that have enough fields.
-func (root Root) readTable(name string, fields int) (table [][]string, err error) {
-	f, err := root.openRegular(name, unix.O_RDONLY)
-	if errors.Is(err, unix.ENOENT) {
-		return nil, nil
-	} else if err != nil {
-		return nil, fileError(name, err)
-	}
-	defer f.Close()
-	text, err := io.ReadAll(io.LimitReader(f, 1<<20))
-	for line := range strings.SplitSeq(strings.ToValidUTF8(string(text), "?"), "\n") {
-		if row := strings.Split(line, ":"); len(row) >= fields {
-			table = append(table, row)
+// lists reports whether a group's members include a user.
+func lists(members []byte, user string) bool {
+	for member := range bytes.SplitSeq(members, []byte(",")) {
+		if string(member) == user {
+			return true
 		}
 	}
-	return table, fileError(name, err)
+	return false
+}
+
+// scanTable passes on the first fields of each line that has that many, in a file like /etc/passwd. They are good until row returns.
+func (root Root) scanTable(name string, fields int, row func([][]byte) (more bool)) error {
+	const longest = 1 << 20
+	f, err := root.openRegular(name, unix.O_RDONLY)
+	if errors.Is(err, unix.ENOENT) {
+		return nil
+	} else if err != nil {
+		return fileError(name, err)
+	}
+	defer f.Close()
+	lines, first := bufio.NewScanner(io.LimitReader(f, longest)), make([][]byte, fields)
+	lines.Buffer(nil, longest+1)
+	for lines.Scan() {
+		rest, count := lines.Bytes(), 0
+		if !utf8.Valid(rest) {
+			rest = bytes.ToValidUTF8(rest, []byte("?"))
+		}
+		for more := true; more && count < fields; count++ {
+			first[count], rest, more = bytes.Cut(rest, []byte(":"))
+		}
+		if count == fields && !row(first) {
+			break
+		}
+	}
+	return fileError(name, lines.Err())
 }

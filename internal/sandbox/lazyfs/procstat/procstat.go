@@ -14,7 +14,7 @@
 //   - A reader learns no more than the real file would tell it, and no number from outside its pid namespace.
 //   - What the server holds is bounded by the number of mounts, however often a sandbox opens or reads them.
 //
-// The server's one lock is a leaf.
+// The server's locks are leaves.
 package procstat
 
 import (
@@ -29,6 +29,8 @@ import (
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"github.com/maypok86/otter/v2"
 	"golang.org/x/sys/unix"
+
+	"github.com/forkyard/forkyard/internal/sandbox/jail"
 )
 
 // Fields of /proc/PID/stat, numbered as in proc_pid_stat(5).
@@ -181,8 +183,6 @@ func (f File) isRoot(user uint32) bool {
 }
 
 const (
-	// A read of the real file waits while its process is in an exec, and takes a thread of ours meanwhile.
-	maxReaders = 64
 	// maxTexts bounds the open files whose text is remembered. One that is forgotten reads as the text is now.
 	maxTexts, maxText = 16 << 10, 4 << 10
 	// A handle is a serial number and the process's pid on the host.
@@ -193,7 +193,7 @@ const (
 type server struct {
 	fuse.RawFileSystem
 	usage      func(Usage) []byte
-	readers    chan struct{}
+	readers    *turns
 	lastHandle atomic.Uint64
 	// texts has the last reading by handle, so that a read in pieces sees one text. As in the kernel, a read elsewhere gets a new one.
 	texts *otter.Cache[uint64, reading]
@@ -221,7 +221,7 @@ func New(usage func(Usage) []byte) fuse.RawFileSystem {
 	return &server{
 		usage:         usage,
 		RawFileSystem: fuse.NewDefaultRawFileSystem(),
-		readers:       make(chan struct{}, maxReaders),
+		readers:       newTurns(),
 		texts:         otter.Must(&otter.Options[uint64, reading]{MaximumSize: maxTexts}),
 		files:         map[uint64]*shownFile{},
 		nodes:         map[File]uint64{},
@@ -311,8 +311,7 @@ func (s *server) Read(_ <-chan struct{}, in *fuse.ReadIn, _ []byte) (fuse.ReadRe
 	last, known := s.texts.GetIfPresent(in.Fh)
 	text := last.text
 	if in.Offset == 0 || !known || in.Offset != last.end {
-		s.readers <- struct{}{}
-		defer func() { <-s.readers }()
+		defer s.readers.take(jail.FirstIDOfUser(in.Uid, int(in.Pid)))()
 		var status fuse.Status
 		text, status = s.text(s.file(in.NodeId), int(in.Fh&(1<<pidBits-1)), in.Caller)
 		if !status.Ok() {
