@@ -189,7 +189,7 @@ func NewRuntime(ctx context.Context, cfg Config) (*Runtime, error) {
 	cfg.Files.OnCopyUp(func(up lazyfs.CopyUp, answer func(unix.Errno)) { process.ServeCopyUp(process.CopyUp(up), answer) })
 	cfg.Files.OnFill(process.ServeFill)
 	if disks.FillsTemporaries() {
-		cfg.Files.OnTemporaryFill(process.ServeTemporaryFill)
+		cfg.Files.OnTemporaryFill(process.HasTemporary, process.ServeTemporaryFill)
 	}
 	cfg.Files.OnUsage(usageText)
 	limit := cfg.Ceiling.Ceiling()

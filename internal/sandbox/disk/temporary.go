@@ -85,17 +85,25 @@ func (t *temporaries) drain(events uintptr) (found bool) {
 	}
 }
 
-func (t *temporaries) take(thread int) (handle unix.FileHandle, ok bool) {
+func (t *temporaries) latestOf(thread int) (handle unix.FileHandle, ok bool) {
 	t.use(func(events uintptr) { t.drain(events) })
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	handle, ok = t.latest[thread]
-	delete(t.latest, thread)
 	return handle, ok
 }
 
 // FillsTemporaries reports whether FillTemporary can work on this machine.
 func (p *Pool) FillsTemporaries() bool { return p.temporaries.events != nil }
+
+// HasTemporary reports whether a thread is copying a file up into a new one, which is still empty.
+func (d *Disk) HasTemporary(thread int) bool {
+	found, err := d.findTemporary(thread)
+	if err == nil {
+		closeFD(found)
+	}
+	return err == nil
+}
 
 // FillTemporary writes data to the file into which a thread is copying original, a path in lazyfs. The thread must have
 // copied nothing, and wait until this returns. After an error its copy must fail. path is where it has the file, if that is known.
@@ -111,30 +119,40 @@ func (d *Disk) FillTemporary(ctx context.Context, thread int, path, original str
 }
 
 func (d *Disk) openTemporary(thread int) (*os.File, error) {
-	handle, ok := d.pool.temporaries.take(thread)
-	if !ok {
-		return nil, os.ErrNotExist
-	}
-	d.mu.RLock()
-	defer d.mu.RUnlock()
-	if d.upper == nil {
-		return nil, ErrClosed
-	}
-	root, err := unix.Openat(d.upper.mount, ".", unix.O_RDONLY|dirFlags, 0)
-	if err != nil {
-		return nil, err
-	}
-	defer closeFD(root)
-	found, err := unix.OpenByHandleAt(root, handle, unix.O_PATH|unix.O_CLOEXEC)
+	found, err := d.findTemporary(thread)
 	if err != nil {
 		return nil, err
 	}
 	defer closeFD(found)
+	return os.OpenFile(fdPath(found), os.O_WRONLY, 0)
+}
+
+// findTemporary returns an O_PATH descriptor.
+func (d *Disk) findTemporary(thread int) (int, error) {
+	handle, ok := d.pool.temporaries.latestOf(thread)
+	if !ok {
+		return -1, os.ErrNotExist
+	}
+	d.mu.RLock()
+	defer d.mu.RUnlock()
+	if d.upper == nil {
+		return -1, ErrClosed
+	}
+	root, err := unix.Openat(d.upper.mount, ".", unix.O_RDONLY|dirFlags, 0)
+	if err != nil {
+		return -1, err
+	}
+	defer closeFD(root)
+	found, err := unix.OpenByHandleAt(root, handle, unix.O_PATH|unix.O_CLOEXEC)
+	if err != nil {
+		return -1, err
+	}
 	// A copy that has been finished and deleted differs only in having its origin.
 	var st unix.Stat_t
 	_, err = unix.Getxattr(fdPath(found), overlayPrefix+"origin", nil)
 	if !errors.Is(err, unix.ENODATA) || unix.Fstat(found, &st) != nil || st.Mode&unix.S_IFMT != unix.S_IFREG || st.Nlink != 0 || st.Size != 0 {
-		return nil, errChanged
+		closeFD(found)
+		return -1, errChanged
 	}
-	return os.OpenFile(fdPath(found), os.O_WRONLY, 0)
+	return found, nil
 }

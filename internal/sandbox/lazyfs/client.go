@@ -32,6 +32,7 @@ type Client struct {
 	onUsage    atomic.Pointer[func(procstat.Usage) []byte]
 	rehearsing errgroup.Group
 
+	isTemporary     atomic.Pointer[func(int) bool]
 	onTemporaryFill atomic.Pointer[func(int, uint64, string, snapshot.Blob) unix.Errno]
 	holding         atomic.Int64 // see HoldsAFile
 

@@ -209,16 +209,14 @@ func (fs *filesystem) beginCopy(req *fuse.InHeader) fuse.Status {
 	var sparse, skips bool
 	bare, restarts := fs.noteTry(req)
 	status := fs.serve(req, func(_ context.Context, _ *node, e *snapshot.Entry) error {
-		if skips = !bare && restarts == 0 && fs.maySkipData(req, e); skips {
-			return nil
-		}
+		skips = restarts == 0 && fs.maySkipData(req, e)
 		// Overlayfs, unlike the client, changes the mtime of a bare file as it copies the data.
-		if sparse = needsFill(req, e); sparse || bare {
+		if sparse = needsFill(req, e); sparse || bare || skips {
 			fill = &Fill{TID: int(req.Pid), Ino: e.Ino, Data: e.Data.Marshal()}
 		}
 		return nil
 	})
-	if status.Ok() && skips {
+	if status.Ok() && skips && fs.await(Upcall{Skip: int(req.Pid)}) == unix.ENXIO {
 		fs.noteSkipped(req)
 		return fuse.Status(unix.ENXIO)
 	}

@@ -13,10 +13,13 @@ import (
 
 // A thread that seeks holds up its siblings. So one that copies a sparse or large file is told at once that there is no data. It
 // next lists the file's extended attributes, and the client fills its copy then. If that fails, so does the listing, and overlayfs
-// drops the copy. A bare file has no listing, and would be left with zeros.
+// drops the copy. A bare file has no listing, and would be left with zeros. So the client must first have seen that the thread
+// is copying into a new file.
 
 // OnTemporaryFill has fill give a thread's unfinished copy the data of original, which is a path. An errno other than zero fails the thread's call.
-func (c *Client) OnTemporaryFill(fill func(tid int, ino uint64, original string, data snapshot.Blob) unix.Errno) {
+// It is called only after isNew has said that the copy is a new, unnamed file. isNew must wait for nothing.
+func (c *Client) OnTemporaryFill(isNew func(tid int) bool, fill func(tid int, ino uint64, original string, data snapshot.Blob) unix.Errno) {
+	c.isTemporary.Store(&isNew)
 	c.onTemporaryFill.Store(&fill)
 	_ = c.rpc.Call("Control.FillTemporaries", struct{}{}, &struct{}{}) // fails only if the server is gone
 }
@@ -24,6 +27,14 @@ func (c *Client) OnTemporaryFill(fill func(tid int, ino uint64, original string,
 func (c *controller) FillTemporaries(struct{}, *struct{}) error {
 	c.fillsTemporaries.Store(true)
 	return nil
+}
+
+func (c *Client) judgeSkip(e Upcall) {
+	if (*c.isTemporary.Load())(e.Skip) {
+		c.judge(e, unix.ENXIO)
+	} else {
+		c.judge(e, 0)
+	}
 }
 
 func (c *Client) fillTemporary(e Upcall) {
@@ -35,7 +46,7 @@ func (c *Client) fillTemporary(e Upcall) {
 	c.judge(e, errno)
 }
 
-// maySkipData is for a file that is not bare. Overlayfs would hold the size of the copy against a thread's limit.
+// maySkipData picks the copies that the client is asked about. Overlayfs would hold the size of the copy against a thread's limit.
 func (fs *filesystem) maySkipData(req *fuse.InHeader, e *snapshot.Entry) bool {
 	// A database's log has holes, and overlayfs would seek for each piece of it. A longer copy is quicker through the page cache.
 	const mostData = 32 << 20

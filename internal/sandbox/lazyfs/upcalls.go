@@ -29,6 +29,7 @@ type Upcall struct {
 	Pin            string   // or look this file up
 	CopyUp         *CopyUp  // or judge this
 	Fill           *Fill    // or take this on, and answer ENXIO
+	Skip           int      // or answer ENXIO if this thread may pass over a file's data
 	Warm           *Warming // or say whether to go on with this
 	// Token, if set, is for Judged.
 	Token uint64
@@ -124,6 +125,8 @@ func (c *Client) runUpcalls() {
 				go c.copyUp(e)
 			case e.Fill != nil:
 				go c.fill(e)
+			case e.Skip != 0:
+				go c.judgeSkip(e)
 			case e.Warm != nil:
 				go func() { c.judge(e, c.prepareWarming(e.Warm)) }()
 			case e.Names != nil:

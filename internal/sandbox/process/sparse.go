@@ -29,6 +29,7 @@ import (
 // A Filler copies up only the data of a sparse file, which is given by a descriptor on the overlay. See disk.Disk.
 type Filler interface {
 	IsPrepared(file int) bool
+	HasTemporary(thread int) bool
 	PrepareFill(file int) error
 	Fill(ctx context.Context, file int, data snapshot.Blob) error
 	FillTemporary(ctx context.Context, thread int, path, original string, data snapshot.Blob) error
