@@ -59,8 +59,9 @@ type Config struct {
 	Dir string
 	// Ceiling is the group that all sandboxes run beneath. Set its limit, and read it, first: the Runtime raises it.
 	Ceiling *cgroup.Group
-	// PlaceImageServer is as in disk.Config.
+	// PlaceImageServer and AvoidWriteBack are as in disk.Config.
 	PlaceImageServer func(pid int) error
+	AvoidWriteBack   func() (undo func() error)
 	// Files serves snapshots. The Runtime consumes its Failures.
 	Files   *lazyfs.Client
 	Chunks  *cache.Cache
@@ -179,7 +180,7 @@ func NewRuntime(ctx context.Context, cfg Config) (*Runtime, error) {
 		return nil, err
 	}
 	disks, err := disk.NewPool(disk.Config{
-		PlaceImageServer: cfg.PlaceImageServer,
+		PlaceImageServer: cfg.PlaceImageServer, AvoidWriteBack: cfg.AvoidWriteBack,
 
 		Dir: filepath.Join(cfg.Dir, "disks"), Files: cfg.Files, Chunks: cfg.Chunks, Scratch: cfg.Scratch, Warm: max(min(ready, 16), ready/2, 1),
 	})

@@ -42,6 +42,9 @@ func (d *Daemon) PlaceImageServer(pid int) error {
 	return group.Add(pid)
 }
 
+// AvoidWriteBack keeps the daemon and lazyfs from waiting for sandboxes' write-back, until undo has succeeded.
+func (d *Daemon) AvoidWriteBack() (undo func() error) { return d.Whole.AvoidWriteBack(d.Services) }
+
 // Usage is that of all the host's processes.
 func (d *Daemon) Usage() (cgroup.Usage, error) {
 	usage, err := d.Whole.Usage()

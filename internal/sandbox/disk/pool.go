@@ -41,6 +41,9 @@ type Config struct {
 	Warm int
 	// PlaceImageServer, if set, moves that process to where no limit on the sandboxes' memory applies to it.
 	PlaceImageServer func(pid int) error
+	// AvoidWriteBack, if set, is called when some disk's write-back may come to wait for lazyfs. Until undo has
+	// succeeded, neither lazyfs nor its client may be made to wait for write-back.
+	AvoidWriteBack func() (undo func() error)
 }
 
 // Pool makes disks. It keeps empty upper layers ready, since each takes milliseconds.

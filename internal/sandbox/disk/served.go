@@ -5,6 +5,7 @@ import (
 	"log/slog"
 	"os"
 	"sync"
+	"time"
 
 	"github.com/forkyard/forkyard/internal/sandbox/disk/images"
 )
@@ -50,7 +51,24 @@ func (p *Pool) imageClient() (*images.Client, error) {
 		return nil, errors.Join(err, client.Close())
 	}
 	s.client = client
+	if avoid := p.config.AvoidWriteBack; avoid != nil {
+		go avoidWhileCrowded(client, avoid)
+	}
 	return client, nil
+}
+
+// avoidWhileCrowded returns when the server has ended, or its client is closed.
+func avoidWhileCrowded(server *images.Client, avoid func() (undo func() error)) {
+	for server.AwaitCrowded(true) == nil {
+		undo := avoid()
+		for {
+			gone := server.AwaitCrowded(false) != nil
+			if undo() == nil || gone {
+				break
+			}
+			time.Sleep(time.Second)
+		}
+	}
 }
 
 // Knock returns once the image server has answered the kernel, if there is one. It first passes its process to asking.

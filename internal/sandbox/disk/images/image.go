@@ -5,7 +5,8 @@
 // that have been shared with an original are read from that instead, until they are overwritten. See journal/cloned-files.md.
 //
 // Invariants:
-//   - A write never waits for a read of an original. The kernel may make whoever serves originals wait for write-back.
+//   - In the server a write never waits for a read of an original. The kernel may make whoever serves originals wait for write-back.
+//     In the loop device it may, and the client is told before that (crowding.go).
 //   - For the same reason the server runs outside the host's memory limit. So its memory is bounded, and it
 //     leaves nothing in the page cache.
 //   - A read of an original that fails is tried again, until the client gives the image up.

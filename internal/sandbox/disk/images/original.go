@@ -120,6 +120,7 @@ const cachedReaders, otherReaders = 8, 32
 type originalReaders struct {
 	cached, other chan []byte // free buffers
 	images        sync.Map    // by the thread that is reading for each
+	crowding      *crowding
 }
 
 func newOriginalReaders() (*originalReaders, error) {
@@ -127,7 +128,7 @@ func newOriginalReaders() (*originalReaders, error) {
 	if err != nil {
 		return nil, err
 	}
-	r := &originalReaders{cached: make(chan []byte, cachedReaders), other: make(chan []byte, otherReaders)}
+	r := &originalReaders{cached: make(chan []byte, cachedReaders), other: make(chan []byte, otherReaders), crowding: newCrowding()}
 	for _, free := range []chan []byte{r.cached, r.other} {
 		for ; len(free) < cap(free); memory = memory[longestRequest:] {
 			free <- memory[:longestRequest:longestRequest]
@@ -140,6 +141,7 @@ func newOriginalReaders() (*originalReaders, error) {
 func (r *originalReaders) read(im *image, parts []sharedExtent, answer func([]byte, error)) {
 	var once sync.Once
 	done := make(chan struct{})
+	r.crowding.add(im, 1)
 	im.users.Go(func() {
 		defer close(done)
 		r.readInTurn(im, parts, func(data []byte, err error) { once.Do(func() { answer(data, err) }) })
@@ -150,6 +152,7 @@ func (r *originalReaders) read(im *image, parts []sharedExtent, answer func([]by
 		case <-im.givenUp:
 		}
 		once.Do(func() { answer(nil, unix.EIO) })
+		r.crowding.add(im, -1)
 	}()
 }
 

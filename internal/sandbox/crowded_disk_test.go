@@ -1,0 +1,82 @@
+package sandbox
+
+import (
+	"errors"
+	"io"
+	"os"
+	"os/exec"
+	"strconv"
+	"strings"
+	"testing"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/forkyard/forkyard/api"
+	"github.com/forkyard/forkyard/internal/sandbox/jail/jailtest"
+)
+
+// crowdTheDisk waits for a byte in /go. It then reads a clone from more threads than its device has requests, and has a file written back.
+const crowdTheDisk = `python3 -c 'import os, threading, time
+db, out, flag = (os.open(name, os.O_RDWR | os.O_CREAT) for name in ("/db", "/out", "/go"))
+os.posix_fadvise(db, 0, 0, os.POSIX_FADV_RANDOM)
+os.write(out, b"x" * 4096); os.fsync(out); os.pread(db, 1, 0)
+go = threading.Event()
+threading.stack_size(1 << 16)
+def read(i): go.wait(); os.pread(db, 4096, i << 18)
+for i in range(40, 190): threading.Thread(target=read, args=(i,)).start()
+open("/ready", "w").close()
+while not os.pread(flag, 1, 0): time.sleep(0.01)
+go.set(); time.sleep(1)
+os.write(out, b"x" * (64 << 20)); os.fsync(out)'`
+
+// On cgroup v1 a process that meets a limit waits for any page beneath it that is being written back.
+func TestReadsOfAClonesOriginalHoldUpNoneOfTheHostsProcesses(t *testing.T) {
+	const limit = 192 << 20
+	y, whole := newYard(t), jailtest.Ceiling(t, limit)
+	parent := y.create(t, nil)
+	parent.sh("head -c 48M /dev/urandom >/db")
+	services, err := whole.Child("services")
+	check(t, err)
+	ceiling, err := whole.Child("sandboxes")
+	check(t, errors.Join(err, ceiling.SetCeiling(limit), ceiling.SetProcesses(4096)))
+	host := y.another(t, 0, Config{Ceiling: ceiling, AvoidWriteBack: func() func() error { return whole.AvoidWriteBack(services) }})
+	b := host.start(t, parent.snapshot(), Options{Child: true})
+	b.must(&api.ExecRequest{Target: key("reader"), Background: true, Script: crowdTheDisk})
+	b.sh("until [ -e /ready ]; do sleep 0.01; done")
+	flag, err := unix.Openat(int(b.Disks.root.Fd()), "go", unix.O_WRONLY|unix.O_CLOEXEC, 0)
+	check(t, err)
+	defer unix.Close(flag)
+
+	check(t, unix.Kill(y.env.ServerPID, unix.SIGSTOP))
+	defer func() { check(t, unix.Kill(y.env.ServerPID, unix.SIGCONT)) }()
+	_, err = unix.Write(flag, []byte{1})
+	check(t, err)
+	eventually(t, "pages wait to be written back", func() bool {
+		out, err := unix.Openat(int(b.Disks.root.Fd()), "out", unix.O_PATH|unix.O_CLOEXEC, 0)
+		check(t, err)
+		defer unix.Close(out)
+		var st unix.Stat_t
+		return unix.Fstat(out, &st) == nil && st.Size > 64<<20
+	})
+
+	// It needs more than those pages leave of the limit.
+	service := exec.Command("sh", "-c", "read line; exec dd if=/dev/zero of=/dev/null bs=160M count=1")
+	begin, err := service.StdinPipe()
+	check(t, errors.Join(err, service.Start()))
+	check(t, services.Add(service.Process.Pid))
+	_, err = io.Copy(begin, strings.NewReader("\n"))
+	check(t, err)
+	ended := make(chan error, 1)
+	go func() { ended <- service.Wait() }()
+	select {
+	case err := <-ended:
+		check(t, err)
+	case <-time.After(30 * time.Second):
+		stack, _ := os.ReadFile("/proc/" + strconv.Itoa(service.Process.Pid) + "/stack")
+		t.Errorf("the host's process is still waiting:\n%s", stack)
+	}
+
+	check(t, unix.Kill(y.env.ServerPID, unix.SIGCONT))
+	eventually(t, "the host has its limit again", func() bool { return whole.Ceiling() == limit })
+}
