@@ -44,6 +44,10 @@ func Graft(ctx context.Context, at level.Level, r snapshot.Reader, sink pack.Sin
 	if g.inUse, err = process.PathsInUse(state.Processes, g.containers.pathOnDisk); err == nil {
 		err = g.addAll(ctx, grafts, all[1:])
 	}
+	var heard bool
+	if err == nil {
+		heard, err = g.tellWatchers(ctx, state, manifest.Files)
+	}
 	if err == nil {
 		err = noteGraftsLeftImage(ctx, r, state, grafts, sources)
 	}
@@ -53,7 +57,7 @@ func Graft(ctx context.Context, at level.Level, r snapshot.Reader, sink pack.Sin
 	if state.Disk != nil {
 		state.Disk.graft(g.files.DataBytes() - manifest.Files.DataBytes())
 	}
-	if err == nil && state.Version != 0 {
+	if err == nil && (state.Version != 0 || heard) {
 		manifest.State, err = proto.MarshalOptions{Deterministic: true}.Marshal(state)
 	}
 	if err == nil {
@@ -144,10 +148,19 @@ func (g *grafter) add(ctx context.Context, graft placedGraft) error {
 	return g.checkInUse(ctx, graft.at, before, from)
 }
 
+// tellWatchers gives the processes the inotify events of the change from before, and reports whether there are any.
+func (g *grafter) tellWatchers(ctx context.Context, state *State, before snapshot.Tree) (bool, error) {
+	told, err := process.TellWatchers(ctx, state.Processes, g.containers.pathOnDisk, g.reader, before, g.files)
+	if told != nil {
+		state.Processes = told
+	}
+	return told != nil, err
+}
+
 // checkInUse refuses a graft after which a process would have lost a file, hold another in its place, or run on a mix of two files' pages.
 func (g *grafter) checkInUse(ctx context.Context, at string, before, from snapshot.Tree) error {
 	for path, use := range g.inUse {
-		if !strings.HasPrefix(path+"/", at+"/") {
+		if !use.Held || !strings.HasPrefix(path+"/", at+"/") {
 			continue
 		}
 		was, errWas := snapshot.Find(ctx, g.reader, before, path)

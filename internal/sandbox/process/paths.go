@@ -7,8 +7,8 @@ import (
 	"github.com/forkyard/forkyard/internal/sandbox/process/state"
 )
 
-// A Use says what processes do with a file, beyond holding it.
-type Use struct{ Mapped, Written bool }
+// A Use says what processes do with a file. One that is not held is only watched.
+type Use struct{ Held, Mapped, Written bool }
 
 // PathsInUse returns those that the restore of an Image's State must find. onDisk says where a container's path is.
 func PathsInUse(saved []byte, onDisk func(container int, path string) string) (map[string]Use, error) {
@@ -22,7 +22,7 @@ func PathsInUse(saved []byte, onDisk func(container int, path string) string) (m
 			for _, name := range names {
 				if len(name) > 0 {
 					path := onDisk(i, string(name))
-					paths[path] = Use{use.Mapped || paths[path].Mapped, use.Written || paths[path].Written}
+					paths[path] = Use{use.Held || paths[path].Held, use.Mapped || paths[path].Mapped, use.Written || paths[path].Written}
 				}
 			}
 		})
@@ -38,14 +38,14 @@ func notePathsInUse(s *state.State, note func(Use, ...[]byte)) {
 		}
 	}
 	for i, file := range s.Files.GetFiles() {
-		note(Use{mapped[uint32(i+1)], file.Flags&unix.O_ACCMODE != unix.O_RDONLY}, file.GetPath().GetName())
-		note(Use{}, file.GetUnix().GetPath())
-		note(Use{}, file.GetUnix().GetLinks()...)
+		note(Use{true, mapped[uint32(i+1)], file.Flags&unix.O_ACCMODE != unix.O_RDONLY}, file.GetPath().GetName())
+		note(Use{Held: true}, file.GetUnix().GetPath())
+		note(Use{Held: true}, file.GetUnix().GetLinks()...)
 		for _, watch := range file.GetInotify().GetWatches() {
 			note(Use{}, watch.Path)
 		}
 	}
 	for _, pipe := range s.Files.GetPipes() {
-		note(Use{}, pipe.Fifo)
+		note(Use{Held: true}, pipe.Fifo)
 	}
 }

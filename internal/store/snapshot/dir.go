@@ -3,6 +3,7 @@ package snapshot
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"hash/crc32"
 	"io/fs"
@@ -241,7 +242,7 @@ func Lookup(ctx context.Context, r Reader, t Tree, name string) (Entry, error) {
 }
 
 // DiffTrees calls fn for each path whose entry differs, in order and parents first, skipping what the trees share.
-// before is nil for a path that only b has, and after for one that only a has.
+// before is nil for a path that only b has, and after for one that only a has. If fn returns fs.SkipDir, nothing beneath its path is read.
 func DiffTrees(ctx context.Context, r Reader, a, b Tree, fn func(path string, before, after *Entry) error) error {
 	return diffTrees(ctx, r, a, b, "", 0, fn)
 }
@@ -284,10 +285,11 @@ func diffTrees(ctx context.Context, r Reader, a, b Tree, dir string, depth int, 
 			continue
 		}
 		name = path.Join(dir, name)
-		if err := fn(name, before, after); err != nil {
-			return err
+		err := fn(name, before, after)
+		if err == nil {
+			err = diffTrees(ctx, r, a, b, name, depth+1, fn)
 		}
-		if err := diffTrees(ctx, r, a, b, name, depth+1, fn); err != nil {
+		if err != nil && !errors.Is(err, fs.SkipDir) {
 			return err
 		}
 	}
