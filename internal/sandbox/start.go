@@ -233,7 +233,8 @@ func (l *launcher) boot(ctx context.Context, root snapshot.Root, manifest *snaps
 			return err
 		}
 		// Only now, so that a restore never lacks room for the files that it must copy.
-		if room := min(s.Disks.growth.room(), free); room < size {
+		// They may have taken less than was thought, as a save keeps reserved space and zeros as holes.
+		if room := min(s.Disks.growth.room(), max(free, diskBytes(s.limits)-d.Used())); room < size {
 			return d.Shrink(room)
 		}
 		return nil
