@@ -1,6 +1,7 @@
 package disk
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -12,6 +13,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/forkyard/forkyard/internal/sandbox/budget"
 	"github.com/forkyard/forkyard/internal/sandbox/disk/images"
 	"github.com/forkyard/forkyard/internal/store/pack"
 	"github.com/forkyard/forkyard/internal/store/snapshot"
@@ -107,6 +109,8 @@ func wholeBlocks(size int64) int64 { return (size + blockSize - 1) / blockSize *
 // rather than split it, and a loop device zeroes with one request. So for a moment any extent counts as short.
 func (u *upper) markWritten(file int, extents []extent) ([]extent, error) {
 	const knob, anyExtent, rounds = "extent_max_zeroout_kb", 1 << 20, 16
+	// FIEMAP joins neighbours, and a write converts only one of them.
+	const longestExtent = (1<<15 - 1) * blockSize
 	usual := u.count(knob)
 	if err := u.tune(knob, anyExtent); err != nil {
 		return nil, err
@@ -119,8 +123,10 @@ func (u *upper) markWritten(file int, extents []extent) ([]extent, error) {
 				continue
 			}
 			// Its first block would only join the extent before it.
-			if _, err := unix.Pwrite(file, []byte{0}, e.logical+min(blockSize, e.length-blockSize)); err != nil {
-				return nil, err
+			for at := min(blockSize, e.length-blockSize); at < e.length; at += longestExtent / 2 / blockSize * blockSize {
+				if _, err := unix.Pwrite(file, []byte{0}, e.logical+at); err != nil {
+					return nil, err
+				}
 			}
 			written = false
 		}
@@ -178,8 +184,8 @@ func (c cloned) read(ctx context.Context, chunks snapshot.Reader, file int, data
 		if until == offset {
 			return nil
 		}
-		n, err := unix.Pread(file, data[:until-offset], offset)
-		if err == nil && int64(n) != until-offset {
+		n, err := unix.Pread(file, data[:min(wholeBlocks(until-offset), int64(cap(data)))], offset) // as direct I/O must
+		if err == nil && int64(n) < until-offset {
 			return errChanged
 		}
 		data, offset = data[until-offset:], until
@@ -223,29 +229,42 @@ func (c cloned) outside(start, end int64) (parts []snapshot.Range) {
 }
 
 // findCloned is for a file that nothing is writing.
-func (u *upper) findCloned(file int, size int64) (c cloned, err error) {
+func (u *upper) findCloned(ctx context.Context, file int, size int64) (c cloned, err error) {
 	if !u.cloned.Load() {
 		return c, nil
 	}
-	extents, err := extentsOf(file, false)
-	if err != nil {
-		return c, err
-	}
-	// Write-back goes on meanwhile. A page that is found clean first has reached the image before that is asked.
-	var clean []images.Extent
-	for _, e := range extents {
-		if e.isWritten() {
-			clean = appendClean(clean, file, e.inImage())
+	var note []byte
+	for from := int64(0); from < size; {
+		extents, err := extentsFrom(file, from, false)
+		if err != nil || len(extents) == 0 {
+			return c, err
+		}
+		// Write-back goes on meanwhile. A page that is found clean first has reached the image before that is asked.
+		var clean []images.Extent
+		for _, e := range extents {
+			if from = e.logical + e.length; e.isWritten() {
+				clean = appendClean(clean, file, e.inImage())
+			}
+		}
+		for unchanged, err := range u.served.Unchanged(clean) {
+			if err == nil && note == nil && unchanged.Note != nil {
+				note, err = unchanged.Note, c.original.Unmarshal(unchanged.Note)
+			}
+			if err == nil && bytes.Equal(note, unchanged.Note) {
+				err = c.add(ctx, unchanged, size)
+			}
+			if err != nil {
+				return c, err
+			}
 		}
 	}
-	unchanged, err := u.served.Unchanged(clean)
-	if err != nil || unchanged.Note == nil {
-		return c, err
-	}
-	if err := c.original.Unmarshal(unchanged.Note); err != nil {
-		return c, err
-	}
-	c.moved = unchanged.Moved
+	return c, nil
+}
+
+// add takes the parts of a file of that size in order.
+func (c *cloned) add(ctx context.Context, unchanged images.Unchanged, size int64) error {
+	const bytesPerRun = 32
+	c.moved = append(c.moved, unchanged.Moved...)
 	for _, e := range unchanged.Extents {
 		r := snapshot.Range{Offset: e.Offset, Length: min(e.Length, size-e.Offset)}
 		if n := len(c.ranges) - 1; n >= 0 && c.ranges[n].End() == r.Offset {
@@ -254,7 +273,7 @@ func (u *upper) findCloned(file int, size int64) (c cloned, err error) {
 			c.ranges = append(c.ranges, r)
 		}
 	}
-	return c, nil
+	return budget.Spend(ctx, bytesPerRun*(len(unchanged.Extents)+len(unchanged.Moved)))
 }
 
 // appendClean appends the parts of e in which the file has no page that is dirty or being written back.

@@ -1,10 +1,13 @@
 package disk
 
 import (
+	"context"
 	"os"
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/forkyard/forkyard/internal/store/snapshot"
 )
 
 // Break has ext4 act as it does after a failed write of metadata.
@@ -53,4 +56,14 @@ func KernelLogOpenedAt(fd int, now time.Time, uptime time.Duration) func(time.Ti
 	k := &kernelLog{fd: fd}
 	k.skipPast(now, uptime)
 	return k.drain
+}
+
+// CloneAs makes a file of the upper layer a clone of original, which has data.
+func (d *Disk) CloneAs(ctx context.Context, name, original string, data snapshot.Blob) error {
+	file, err := os.Create(d.upper.path(name))
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	return d.clone(ctx, d.upper, name, int(file.Fd()), data, func() (int, error) { return unix.Open(original, unix.O_PATH|unix.O_CLOEXEC, 0) })
 }

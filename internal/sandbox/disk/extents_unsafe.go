@@ -26,18 +26,21 @@ func (e extent) inImage() images.Extent {
 	return images.Extent{At: e.physical, Offset: e.logical, Length: e.length}
 }
 
-// mostExtents is how many of a file's extents are looked at.
+// mostExtents is how many of a file's extents are looked at together.
 const mostExtents = 1 << 14
 
 // extentsOf returns a file's first extents, in order. With sync it writes the file back first.
-func extentsOf(fd int, sync bool) (extents []extent, err error) {
+func extentsOf(fd int, sync bool) ([]extent, error) { return extentsFrom(fd, 0, sync) }
+
+// extentsFrom is extentsOf for those that end after an offset.
+func extentsFrom(fd int, offset int64, sync bool) (extents []extent, err error) {
 	const fiemap, syncFirst, room = 0xc020660b, 1, 64
 	var request struct {
 		start, length         uint64
 		flags, found, room, _ uint32
 		extents               [room]extent
 	}
-	request.room = room
+	request.start, request.room = uint64(offset), room
 	if sync {
 		request.flags = syncFirst
 	}

@@ -104,7 +104,7 @@ func (c *capture) readFile(dir int, name string, st *unix.Stat_t, old *fileState
 	}
 	var shared cloned
 	if m.copied && !c.outline {
-		if shared, err = c.upper.findCloned(fd, st.Size); err != nil {
+		if shared, err = c.upper.findCloned(c.ctx, fd, st.Size); err != nil {
 			return nil, err
 		}
 	}
@@ -160,6 +160,12 @@ func (c *capture) readContents(fd int, size int64, base snapshot.Blob, shared cl
 			return err
 		}
 		return write(c.ctx, off, buf[:n])
+	}
+	// No shared block can be read now, and the page cache may hold one in the same folio as a changed block.
+	if c.isRemains() && !shared.isEmpty() {
+		if _, err := unix.FcntlInt(uintptr(fd), unix.F_SETFL, unix.O_DIRECT); err != nil {
+			return snapshot.Blob{}, err
+		}
 	}
 	if size <= pieceSize && shared.ranges == nil {
 		write = editor.Write

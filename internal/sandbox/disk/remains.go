@@ -78,6 +78,9 @@ func (p *Pool) CaptureRemains(
 		return tree, 0, err
 	}
 	defer done()
+	if err := d.remainsErr(); err != nil { // which leaves no page dirty, so that only changed blocks are taken for that
+		return tree, 0, err
+	}
 	tree, err = d.Capture(ctx, sink)
 	return tree, u.used(), err
 }

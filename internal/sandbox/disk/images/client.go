@@ -4,6 +4,7 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
+	"iter"
 	"net/rpc"
 	"os"
 	"os/exec"
@@ -210,10 +211,27 @@ func (im *Image) Share(original int, note []byte, extents []Extent, prepare func
 	return errors.Join(err, im.call("Settle", Request{Keep: err == nil}, &struct{}{}))
 }
 
-// Unchanged takes the extents of a file. It knows nothing of writes that are still in the page cache.
-func (im *Image) Unchanged(extents []Extent) (u Unchanged, err error) {
-	err = im.call("Unchanged", Request{Extents: extents}, &u)
-	return u, err
+// Unchanged takes the extents of a file, and answers for a part of them at a time. It knows nothing of writes that are still in the page cache.
+func (im *Image) Unchanged(extents []Extent) iter.Seq2[Unchanged, error] {
+	const mostAsked = 1 << 30 // bounds the server's answer
+	return func(yield func(Unchanged, error) bool) {
+		var asked []Extent
+		room := int64(mostAsked)
+		for i, e := range extents {
+			for e.Length > 0 {
+				part := e.within(e.At, e.At+room)
+				asked, room, e = append(asked, part), room-part.Length, e.within(part.end(), e.end())
+				if room > 0 && i < len(extents)-1 {
+					continue
+				}
+				var u Unchanged
+				if err := im.call("Unchanged", Request{Extents: asked}, &u); !yield(u, err) {
+					return
+				}
+				asked, room = nil, mostAsked
+			}
+		}
+	}
 }
 
 // GiveUp makes every read of a shared block fail, also those that are waiting.

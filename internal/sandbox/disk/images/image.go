@@ -196,9 +196,8 @@ type Unchanged struct {
 // Moved says that Length bytes at Offset in a file are those at From in its original.
 type Moved struct{ Offset, From, Length int64 }
 
-// unchanged takes the extents of a file. It may leave out some that are unchanged.
+// unchanged takes the extents of a file.
 func (im *image) unchanged(extents []Extent) (u Unchanged) {
-	const most = 1 << 18
 	var from *original
 	for _, e := range extents {
 		for _, part := range im.parts(e.At, e.end()) {
@@ -210,9 +209,6 @@ func (im *image) unchanged(extents []Extent) (u Unchanged) {
 				u.Extents = append(u.Extents, part.Extent)
 			} else {
 				u.Moved = append(u.Moved, Moved{Offset: offset, From: part.Offset, Length: part.Length})
-			}
-			if len(u.Extents)+len(u.Moved) == most {
-				return u
 			}
 		}
 	}
