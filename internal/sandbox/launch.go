@@ -37,7 +37,6 @@ func (l *launcher) launch(ctx context.Context, image *process.Image, options pro
 			err = api.Errorf(api.Unavailable, "its restore made no progress for %v: %v", s.rt.silence, err)
 		}
 	}()
-	s.Disks.will.withdraw()
 	defer func() {
 		if err == nil {
 			s.Disks.bequeath()
@@ -85,6 +84,7 @@ func (l *launcher) launch(ctx context.Context, image *process.Image, options pro
 		r.close()
 		return err
 	}
+	s.Disks.leaveMounts()
 	r.limiter = l.newLimiter(r)
 	// From here on Destroy finds the jail, or we find that it has been called.
 	s.mu.Lock()

@@ -14,17 +14,20 @@ import (
 // mostLeftKeys is ten minutes of commands at 200 a second.
 const mostLeftKeys, keyBytes = 1 << 17, 8
 
-// markedAt is where a byte follows the ring, once the sandbox has gained or lost its marks.
+// markedAt is where a byte follows the ring, which is zero until the sandbox has gained or lost its marks. Its leftContainers come next.
 const markedAt = mostLeftKeys * keyBytes
+
+const leftMarked, leftUnmarked = 1, 2
 
 // leftKeys has the keys that callers chose for a sandbox's commands outlive a crash, as what those did to its files does.
 // They are in a ring, which is made for the first.
 type leftKeys struct {
-	bequeath Bequeath
-	mu       sync.Mutex
-	ring     *os.File
-	revoke   func()
-	count    int64
+	bequeath   Bequeath
+	mu         sync.Mutex
+	ring       *os.File
+	revoke     func()
+	count      int64
+	containers leftContainers
 }
 
 func (l *leftKeys) add(hash uint64) error {
@@ -36,9 +39,9 @@ func (l *leftKeys) add(hash uint64) error {
 }
 
 func (s forCommands) LeaveMarked(marked bool) {
-	l, flag := s.Disks.will.keys, []byte{0}
+	l, flag := s.Disks.will.keys, []byte{leftUnmarked}
 	if marked {
-		flag[0] = 1
+		flag[0] = leftMarked
 	}
 	if err := l.use(func() error { _, err := l.ring.WriteAt(flag, markedAt); return err }); err != nil {
 		slog.Warn("a salvage would not know whether a sandbox has been harmed", "sandbox", s.id, "error", err)
@@ -73,10 +76,10 @@ func (l *leftKeys) use(write func() error) error {
 // wasLeftMarked reads a ring, which may be nil, of a sandbox that began with marks or without.
 func wasLeftMarked(ring *os.File, began bool) bool {
 	var flag [1]byte
-	if _, err := ring.ReadAt(flag[:], markedAt); err != nil {
+	if _, err := ring.ReadAt(flag[:], markedAt); err != nil || flag[0] == 0 {
 		return began
 	}
-	return flag[0] != 0
+	return flag[0] == leftMarked
 }
 
 func (l *leftKeys) close() {

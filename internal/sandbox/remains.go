@@ -51,7 +51,6 @@ func newWill(root snapshot.Root, opts Options) will {
 	return will{bequeath: opts.Bequeath, manifest: root.Manifest, child: opts.Child, keys: &leftKeys{bequeath: opts.Bequeath}}
 }
 
-// withdraw comes before the disk holds anything but what the programs have put there, as it does during a restore.
 func (w *will) withdraw() {
 	if w.revoke != nil {
 		w.revoke()
@@ -59,9 +58,10 @@ func (w *will) withdraw() {
 	}
 }
 
+// bequeath is for a sandbox that has been launched. Its will then stands, also while it wakes.
 func (ds *Disks) bequeath() {
 	s := ds.sandbox
-	if ds.will.bequeath == nil {
+	if ds.will.bequeath == nil || ds.will.revoke != nil {
 		return
 	}
 	fd, layer, err := ds.main.Remains()
@@ -109,9 +109,14 @@ func (rt *Runtime) CaptureRemains(ctx context.Context, layer, keys *os.File, not
 	if short := account.Close(); err != nil {
 		return nil, cmp.Or(short, err)
 	}
+	left := readLeftContainers(keys, was)
+	if err := left.findMounts(ctx, rt.cfg.Chunks, began.Files, tree); err != nil {
+		return nil, err
+	}
+	commands.EndedContainers = left.Exited
 	level := rt.levelFor(was)
 	state, err := proto.MarshalOptions{Deterministic: true}.Marshal(&State{
-		Version: uint32(level), MonotonicNs: was.MonotonicNs, BoottimeNs: was.BoottimeNs, LeftImageUnixNs: r.LeftImageUnixNs, Commands: commands,
+		Version: uint32(level), MonotonicNs: was.MonotonicNs, BoottimeNs: was.BoottimeNs, LeftImageUnixNs: r.LeftImageUnixNs, Commands: commands, Containers: left.Containers,
 		Disk: was.Disk.under(r.Limit, began.Files).after(used, tree), Warnings: []string{"it has its files as they were at its host's crash, and no processes"},
 	})
 	if err != nil {

@@ -23,6 +23,11 @@ import (
 // createContainers gives each the base image. The volume "file" is a regular file, and all others begin empty.
 func (y *yard) createContainers(t *testing.T, spec *api.Spec) box {
 	t.Helper()
+	return y.start(t, y.containersDisk(t, spec), Options{Spec: spec})
+}
+
+func (y *yard) containersDisk(t *testing.T, spec *api.Spec) snapshot.Root {
+	t.Helper()
 	var grafts []*api.Graft
 	sources := []Source{{Root: y.base}}
 	grafted := map[string]bool{}
@@ -44,7 +49,8 @@ func (y *yard) createContainers(t *testing.T, spec *api.Spec) box {
 	check(t, err)
 	root, err := snapshot.Write(t.Context(), sink, manifest)
 	check(t, err)
-	return y.start(t, root, Options{Spec: spec})
+	y.env.Scratch.Retain(root.Packs)
+	return root
 }
 
 func (b box) shIn(container, script string) string {

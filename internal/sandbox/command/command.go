@@ -61,6 +61,8 @@ type Sandbox interface {
 	Network() *api.Network
 	// LeaveMarked has whether it has marks outlive a crash, if its files do.
 	LeaveMarked(bool)
+	// LeaveExited does the same for a container that is not to be started again.
+	LeaveExited(*api.ContainerStatus)
 	// AwaitsHost reports whether it is being restored, or has a thread that may be waiting for its host.
 	AwaitsHost() bool
 	// Inherited is the most bytes of its files and memory that it can need from the store.

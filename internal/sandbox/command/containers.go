@@ -153,6 +153,8 @@ func (cs *Containers) noteEndLocked(c *command) {
 		}
 		ended.WaitNs = min(max(2*ended.WaitNs, int64(100*time.Millisecond)), int64(time.Minute))
 		ended.Status.State, ended.RestartAtNs = api.ContainerStatus_RESTARTING, t.now()+ended.WaitNs
+	} else {
+		t.Sandbox.LeaveExited(ended.Status)
 	}
 	cs.followUpLocked(ended)
 }
@@ -231,7 +233,7 @@ func (cs *Containers) stop(r *Run, in place) error {
 	defer cs.followingUp.Unlock()
 	t.mu.Lock()
 	if ended := cs.endedLocked(in.name); in.name != "" && ended.GetStatus().GetState() != api.ContainerStatus_EXITED {
-		cs.noteDownLocked(in.name, killedCode)
+		t.Sandbox.LeaveExited(cs.noteDownLocked(in.name, killedCode).Status)
 	}
 	t.mu.Unlock()
 	return cs.kill(r, in.index)
