@@ -268,7 +268,7 @@ func (h *Host) open(given *warden.Daemon) (err error) {
 	config.CaptureMemory = debug.SetMemoryLimit(-1) / captureShare
 	config.StreamMemory = min(config.CaptureMemory, mostStreamMemory)
 	config.AdmitWake, config.AdmitCapture, config.AdmitTrial = gov.AdmitWake, gov.AdmitCapture, gov.AdmitTrial
-	config.WriteFits, config.PlaceImageServer = gov.WriteFits, given.PlaceImageServer
+	config.WriteFits, config.PlaceImageServer, config.AvoidWriteBack = gov.WriteFits, given.PlaceImageServer, given.AvoidWriteBack
 	config.Keeper, config.Disk, config.Store = given.Keeper, h.disk, &h.store
 	config.Level = h.ledger.Level
 	config.Fenced = func() bool { return !given.Fence.Open() }
