@@ -240,7 +240,7 @@ func (f *hostFlags) runWarden(ctx context.Context) error {
 }
 
 func (f *hostFlags) runChild(ctx context.Context, keys *wire.Keys) (err error) {
-	config := host.Config{Name: f.name, Dir: f.dir, CacheBytes: int64(f.cache), Keys: keys}
+	config := host.Config{Name: f.name, Dir: f.dir, CacheBytes: int64(f.cache), Keys: keys, WedgedAfter: f.wedgedAfter}
 	if f.part == "lazyfs" {
 		// A signal to every process of the host must not stop it before the daemon has saved.
 		ctx = context.WithoutCancel(ctx)

@@ -60,6 +60,8 @@ type Config struct {
 	Dir     string
 	// Lease is how long sandboxes run on while the host reaches neither etcd nor the store. Below level 4, and if it is zero, it is ledger.ShortTerm.
 	Lease time.Duration
+	// WedgedAfter is how long the image server may hang. Zero is for ever.
+	WedgedAfter time.Duration
 	// CacheBytes bounds the chunk cache on disk.
 	CacheBytes int64
 	Keys       *wire.Keys
@@ -179,6 +181,7 @@ func run(ctx context.Context, config Config, given Given, open func(*Host) error
 	h.life, h.die = context.WithCancelCause(context.WithoutCancel(ctx))
 	defer h.die(nil)
 	h.disk = health.NewDisk(config.Dir)
+	h.disk.WedgedAfter = config.WedgedAfter
 	if !h.awaitDisk(ctx) {
 		return nil
 	}

@@ -3,6 +3,7 @@ package health
 import (
 	"errors"
 	"fmt"
+	"log/slog"
 	"os"
 	"path/filepath"
 	"runtime"
@@ -31,6 +32,9 @@ const (
 
 // A Disk is the host's own. It is safe for concurrent use, but that calls of Probe must not overlap.
 type Disk struct {
+	// WedgedAfter, if it is set before any use, is how long the server that Include names may hang before it is killed.
+	WedgedAfter time.Duration
+
 	dir string
 	// block is never unmapped, as that would interrupt every core.
 	block []byte
@@ -44,6 +48,9 @@ type Disk struct {
 	// These are the Monitor's: the counts at its last tick, and when it first saw as many writes.
 	last diskCounts
 	seen time.Time
+	// hung is for how long every tick has found that server silent and idle. The last tick was at lookedAt.
+	hung     time.Duration
+	lookedAt time.Time
 }
 
 // NewDisk returns the disk that has dir.
@@ -178,10 +185,25 @@ func (d *Disk) read() diskReading {
 		r.silent = probed
 	}
 	// A server with a thread that runs, wants to, or waits for the device is only busy, which a sandbox can bring about.
+	hangs := false
 	if asked := d.proxy.asked.Load(); asked != nil && time.Since(*asked) >= stall.LeastDiskSilence {
 		if proxy := d.proxy.look("RD"); !proxy.busy {
-			r.silent = max(r.silent, proxy.silent)
+			r.silent, hangs = max(r.silent, proxy.silent), proxy.silent > 0
 		}
 	}
+	d.killIfWedged(hangs)
 	return r
+}
+
+// killIfWedged ends every wait for a server that hangs. Time in which this process has not run counts for little, as the server may have stopped with it.
+func (d *Disk) killIfWedged(hangs bool) {
+	d.hung, d.lookedAt = d.hung+min(time.Since(d.lookedAt), DiskProbeInterval), time.Now()
+	if !hangs {
+		d.hung = 0
+	}
+	if d.WedgedAfter > 0 && d.hung > d.WedgedAfter {
+		slog.Error("the image server hangs, and is killed", "for", d.hung)
+		_ = unix.Kill(int(d.proxy.server.Load()), unix.SIGKILL) // it may have just ended
+		d.hung = 0
+	}
 }
