@@ -59,7 +59,7 @@ With clones and the other changes of that day (0c206651), a calm run of `weight`
 A capture may refer only to packs that its sandbox holds, and lazyfs can show a file through another tree that has it too. We noticed that only when rereading the code. The clone then looks the file up in its own tree.
 
 ## What is left
-- A loop device has 128 requests. If reads that wait for lazyfs take them all, that disk's write-back waits too. On cgroup v1, other sandboxes at the ceiling may then wait for those pages until the store answers.
+- A loop device has 128 requests. If reads that wait for lazyfs take them all, that disk's write-back waits too. On cgroup v1, other sandboxes that fill twice the ceiling with page cache may then wait for those pages until the store answers.
   [The host's own processes do not](bugs/clone-reads-block-write-back.md).
 - A clone shares no page cache with its original, and counts as owed to the host's disk, as a copy did.
 - Files with several names, files with over an eighth of holes, and the API's own writes are still copied.

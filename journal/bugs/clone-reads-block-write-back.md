@@ -8,12 +8,15 @@
 On cgroup v1, a process that meets a memory limit waits for any such page beneath that limit. The host's limit covers the sandboxes, the daemon and lazyfs. If lazyfs waits, even the store's return ends nothing.
 
 **Fix.** The image server tells the daemon when 64 reads of originals are waiting on one image (`disk/images/crowding.go`). Until none is, the host's limit is put on the daemon's and lazyfs's group alone, and lifted from the group that they share with the sandboxes (`cgroup.AvoidWriteBack`).
-They then reclaim only their own pages. The sandboxes keep their own limit. cgroup v2 makes nobody wait so, and nothing changes there.
+They then reclaim only their own pages. cgroup v2 makes nobody wait so, and its limits do not change.
 
-**Cost.** For that time the host's processes and its sandboxes may together hold more page cache than `--memory`.
+That alone kept the host, but the kernel then killed a neighbour at the sandboxes' limit, which the four writers had filled with dirty pages. So for the same time a disk with clones may have only 16 MiB dirty before its writers wait (`disk/dirty.go`),
+and on v1 the sandboxes' hard limit is doubled, for the pages that are dirty already. The guard that freezes sandboxes at the ceiling counts no page cache, and goes on as before.
+
+**Cost.** For that time the host's processes and its sandboxes may together hold more page cache than `--memory`, and sandboxes with clones write more slowly.
 
 **What is left.** All of it is on cgroup v1.
-- Sandboxes that meet the ceiling can still wait for those pages until the store answers. That is lost time, and no loss.
+- Sandboxes that meet the doubled limit can still wait for those pages until the store answers. That is lost time, and no loss.
 - A thread of the daemon that is already waiting for one of that disk's pages when the reads arrive is not freed. So is none that meets a limit above the host's, such as a container's. Neither has been seen.
 
 | Not taken, on paper | Why |
@@ -23,4 +26,4 @@ They then reclaim only their own pages. The sandboxes keep their own limit. cgro
 | Throttling the device's reads | The limit is a rate. One that keeps a burst under 128 requests is about 1,000 reads a second. |
 | `PR_SET_IO_FLUSHER` for the daemon | It takes `CAP_SYS_RESOURCE`, and a process that may never wait for write-back is killed when all the cache is dirty. |
 
-**Test.** `TestReadsOfAClonesOriginalHoldUpNoneOfTheHostsProcesses` stops lazyfs, fills the device with reads, starts a write-back, and has a process beside the sandboxes read past their common limit.
+**Test.** `TestReadsOfAClonesOriginalHoldUpNoneOfTheHostsProcesses` stops lazyfs, fills the device with reads, writes on, and has a process beside the sandboxes take more memory than the dirty pages leave. Without the fix the kernel killed that process.

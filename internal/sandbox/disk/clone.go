@@ -48,6 +48,7 @@ func (d *Disk) clone(ctx context.Context, u *upper, path string, file int, data 
 	}
 	layout := layoutOf(allocated)
 	u.cloned.Store(true)
+	d.pool.dirty.add(u)
 	return u.served.Share(original, data.Marshal(), layout, func() error {
 		written, err := u.markWritten(file, allocated)
 		if err != nil {

@@ -42,7 +42,7 @@ type Config struct {
 	// PlaceImageServer, if set, moves that process to where no limit on the sandboxes' memory applies to it.
 	PlaceImageServer func(pid int) error
 	// AvoidWriteBack, if set, is called when some disk's write-back may come to wait for lazyfs. Until undo has
-	// succeeded, neither lazyfs nor its client may be made to wait for write-back.
+	// succeeded, neither lazyfs nor its client may be made to wait for write-back, nor anybody be killed for pages that are dirty already.
 	AvoidWriteBack func() (undo func() error)
 }
 
@@ -58,6 +58,7 @@ type Pool struct {
 	reads       *readLog
 	temporaries *temporaries
 	images      imageServer
+	dirty       dirtyLimits
 
 	mu      sync.Mutex
 	stocks  []*stock // least recently used first

@@ -52,15 +52,16 @@ func (p *Pool) imageClient() (*images.Client, error) {
 	}
 	s.client = client
 	if avoid := p.config.AvoidWriteBack; avoid != nil {
-		go avoidWhileCrowded(client, avoid)
+		go p.avoidWhileCrowded(client, avoid)
 	}
 	return client, nil
 }
 
 // avoidWhileCrowded returns when the server has ended, or its client is closed.
-func avoidWhileCrowded(server *images.Client, avoid func() (undo func() error)) {
+func (p *Pool) avoidWhileCrowded(server *images.Client, avoid func() (undo func() error)) {
 	for server.AwaitCrowded(true) == nil {
 		undo := avoid()
+		p.dirty.turn(true)
 		for {
 			gone := server.AwaitCrowded(false) != nil
 			if undo() == nil || gone {
@@ -68,6 +69,7 @@ func avoidWhileCrowded(server *images.Client, avoid func() (undo func() error)) 
 			}
 			time.Sleep(time.Second)
 		}
+		p.dirty.turn(false)
 	}
 }
 
