@@ -31,7 +31,8 @@ func anyOf(patterns ...string) *regexp.Regexp { return regexp.MustCompile(string
 var printDiskErrors = anyOf(
 	`test_failing_disk\.py::test_(a_failed_read|waiting_for_memory)`, `test_read_errors\.py`, `whose_disk_has_died`, `without_perf_events`,
 	`::TestAFailedRequestIsReportedOnceToItsOwnDisk$`, `::TestAWriteThatTheDeviceLosesIsNotAcknowledged$`,
-	`::TestAServedImageIsLikeAPlainOne$`, `test_clones\.py::test_(the_end_of_the_image_server|a_clone_whose_original_is_lost)`,
+	`::TestAServedImageIsLikeAPlainOne$`, `::TestASalvage$`, `::TestAHungImageServerLosesOnlyItsOwnSandboxes$`,
+	`test_clones\.py::test_(the_end_of_the_image_server|a_clone_whose_original_is_lost)`,
 )
 
 // needQuietMachine matches the test of budgets. While any test has processes killed for memory, every host polls its idle sandboxes.
@@ -46,6 +47,8 @@ var needOwnCores = anyOf(
 	`::test_a_background_job_that_lost_time_is_reported$`, `/test_stubborn_captures\.py`, `::test_a_pause_with_a_deadline_saves_one_family_after_another$`,
 	// These need most of a core to get their work done within their limits.
 	`::test_episodes_survive_a_pause$`, `test_inspect\.py::test_page$`, `::test_a_sandbox_does_not_expire_while_its_renewals_are_refused`,
+	// This one stops its host's lazyfs for seconds.
+	`::TestReadsOfAClonesOriginalHoldUpNoneOfTheHostsProcesses$`,
 	// This one gives a host a second to check which store has taken its write.
 	`::TestAWaitingPauseIsNotAcknowledgedByAnEarlierCopyOfTheStore$`,
 )

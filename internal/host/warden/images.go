@@ -43,7 +43,9 @@ func (d *Daemon) PlaceImageServer(pid int) error {
 }
 
 // AvoidWriteBack keeps the daemon and lazyfs from waiting for sandboxes' write-back, until undo has succeeded.
-func (d *Daemon) AvoidWriteBack() (undo func() error) { return d.Whole.AvoidWriteBack(d.Ceiling, d.Services) }
+func (d *Daemon) AvoidWriteBack() (undo func() error) {
+	return d.Whole.AvoidWriteBack(d.Ceiling, d.Services)
+}
 
 // Usage is that of all the host's processes.
 func (d *Daemon) Usage() (cgroup.Usage, error) {

@@ -109,11 +109,3 @@ func (a *idAllocator) lock(i int, kind int16) error {
 
 // FirstIDOf returns the FirstID of the jail that a thread of the host runs in, or zero.
 func FirstIDOf(tid int) int { return int(tracee.ReadIDMap(tid).Outer(0)) }
-
-// FirstIDOfUser is FirstIDOf for a thread whose user on the host is known, which mostly tells.
-func FirstIDOfUser(user uint32, tid int) int {
-	if user >= sharedFirstID {
-		return FirstIDOf(tid)
-	}
-	return int(user) / OwnIDs * OwnIDs
-}

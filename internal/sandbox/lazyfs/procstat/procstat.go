@@ -29,8 +29,6 @@ import (
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"github.com/maypok86/otter/v2"
 	"golang.org/x/sys/unix"
-
-	"github.com/forkyard/forkyard/internal/sandbox/jail"
 )
 
 // Fields of /proc/PID/stat, numbered as in proc_pid_stat(5).
@@ -311,7 +309,7 @@ func (s *server) Read(_ <-chan struct{}, in *fuse.ReadIn, _ []byte) (fuse.ReadRe
 	last, known := s.texts.GetIfPresent(in.Fh)
 	text := last.text
 	if in.Offset == 0 || !known || in.Offset != last.end {
-		defer s.readers.take(jail.FirstIDOfUser(in.Uid, int(in.Pid)))()
+		defer s.readers.take(in.Uid)()
 		var status fuse.Status
 		text, status = s.text(s.file(in.NodeId), int(in.Fh&(1<<pidBits-1)), in.Caller)
 		if !status.Ok() {

@@ -23,8 +23,11 @@ func newTurns() *turns {
 	return &turns{all: make(chan struct{}, maxReaders), each: map[int]*ownTurns{}}
 }
 
-// take waits for a turn for a sandbox.
-func (t *turns) take(sandbox int) (giveBack func()) {
+// take waits for a turn for the sandbox that has a user of the host. Each has 65,536 ids of its own (package jail), and
+// the few programs that run under the higher ids, which all share, count as one more sandbox.
+func (t *turns) take(user uint32) (giveBack func()) {
+	const ownIDs, firstShared = 1 << 16, 1 << 31
+	sandbox := int(min(user, firstShared) / ownIDs)
 	t.mu.Lock()
 	own := t.each[sandbox]
 	if own == nil {
