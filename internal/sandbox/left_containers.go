@@ -122,7 +122,8 @@ func (left leftContainers) moveMount(i, k int, at string) {
 	c := left.Containers.describe(i)
 	for _, m := range append(c.Mounts[:k:k], jail.Mount{Source: c.Root}) {
 		rest, ok := strings.CutPrefix(at, m.Source+"/")
-		if c.Mounts[k].Target = m.Target + "/" + rest; ok && mountPointOf(c, k) == at {
+		c.Mounts[k].Target = m.Target + "/" + rest
+		if ok && mountPointOf(c, k) == at {
 			left.Containers[i].Mounts[k].Path = []byte(c.Mounts[k].Target)
 			return
 		}

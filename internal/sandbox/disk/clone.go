@@ -243,7 +243,8 @@ func (u *upper) findCloned(ctx context.Context, file int, size int64) (c cloned,
 		// Write-back goes on meanwhile. A page that is found clean first has reached the image before that is asked.
 		var clean []images.Extent
 		for _, e := range extents {
-			if from = e.logical + e.length; e.isWritten() {
+			from = e.logical + e.length
+			if e.isWritten() {
 				clean = appendClean(clean, file, e.inImage())
 			}
 		}

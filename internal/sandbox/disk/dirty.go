@@ -24,7 +24,8 @@ func (l *dirtyLimits) add(u *upper) {
 	if l.uppers == nil {
 		l.uppers = map[*upper]bool{}
 	}
-	if l.uppers[u] = true; l.on {
+	l.uppers[u] = true
+	if l.on {
 		u.limitDirty(true)
 	}
 }

@@ -30,7 +30,8 @@ func TellWatchers(
 	}
 	err := snapshot.DiffTrees(ctx, r, before, after, func(name string, was, is *snapshot.Entry) error {
 		name = path.Join("/", name)
-		if watchers.Note(name, was, is); !watchers.AtOrBeneath(name) {
+		watchers.Note(name, was, is)
+		if !watchers.AtOrBeneath(name) {
 			return fs.SkipDir
 		}
 		return nil

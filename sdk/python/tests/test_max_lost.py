@@ -181,10 +181,12 @@ async def test_a_grade_gives_up_after_its_attempts(task, labels):
 
 
 @pytest.mark.filterwarnings("ignore:.*cut short")
-async def test_a_grade_whose_output_is_cut_is_not_scored(task):
-    """CL-3."""
-    with pytest.raises(Interrupted, match="may be cut short"):
-        await task.grade("exec > >(cat >/dev/null; sleep 1h)", attempts=1, max_lost=AMPLE)
+@pytest.mark.parametrize("leftover", ["true | sleep 1h &", "exec > >(cat; sleep 1h);"])
+async def test_what_a_solution_leaves_running_voids_no_grade(task, leftover):
+    """CL-3, USR-4 and SDK-1."""
+    result = await task.grade(f"{leftover} echo wrong; exit 1", attempts=1, max_lost=AMPLE)
+    assert (result.exit_code, result.stdout, result.output_cut) == (1, "wrong\n", True)
+    assert "may be cut short" in result.hint
 
 
 async def test_a_graders_own_failure_is_final(task):

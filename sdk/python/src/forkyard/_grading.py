@@ -104,6 +104,6 @@ async def _attempt(
 ) -> Result:
     (grader,) = await task.fork(**forking)  # a fork that is cancelled undoes itself
     try:
-        return whole(await run(grader))
+        return await run(grader)
     finally:
         await clean_up(task._transport, grader.destroy())
