@@ -20,9 +20,7 @@ Waiting for both would hold each such command for a minute, and still cut a filt
 So whenever a filter still has the output open at the end, the exit has `output_cut` and a `hint`, and Python warns. `TestSandbox/CutOutputIsSaidToBe` and two tests in [test_clients.py](../../sdk/python/tests/bugs/test_clients.py) check that.
 They replace two that asked for the output itself. E2B's protocol has no place for the field.
 
-**The providers** dropped that field, so a cut output was scored. They now treat the wait as one more limit that no task can set. In a grader's command, or in a task with no limit on memory, a cut is a fault of the trial.
-Otherwise the agent keeps its exit code, and is told on stderr. Raising there too would fail each trial that starts a server from a here-document, and would give every agent a way to escape its score (BA-8).
-The tests are in `test_default_limits.py`, and failed before.
+**The providers** add the hint to stderr. They and `grade` once raised an error for it, which [let any solution avoid its score](leftover-voids-a-grade.md).
 
 **Cost.** `server &` without a redirection takes half a second longer, and two if the server is busy or keeps printing. What it prints meanwhile is in the result.
 `echo x | server &` looks like a filter, and takes up to a minute if the server keeps printing or never reads. A filter that takes longer is still cut short, and `hint` says so.

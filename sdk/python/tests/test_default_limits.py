@@ -74,19 +74,12 @@ IDLE_FILTER = 'exec > >(all=$(cat); sleep 1h; echo -n "$all"); echo written'
 
 
 @pytest.mark.filterwarnings("ignore:.*cut short")
-async def test_a_cut_output_is_not_scored(trial):
-    """CL-3."""
-    for script in IDLE_FILTER, "true":
-        with pytest.raises(ForkyardError, match="may be cut short"):
-            await trial.exec(script)
-
-
-@pytest.mark.filterwarnings("ignore:.*cut short")
-@pytest.mark.parametrize("trial", [256], indirect=True)
-async def test_a_graders_cut_output_is_never_scored(trial):
-    """CL-3."""
-    with pytest.raises(ForkyardError, match="may be cut short"):
-        await trial.exec(IDLE_FILTER, grading=True)
+@pytest.mark.parametrize("grading", [False, True])
+async def test_a_leftover_with_a_pipe_as_its_input_voids_no_trial(trial, grading):
+    """CL-3 and CON-6."""
+    result = await trial.exec("true | sleep 1h & echo wrong; exit 1", grading=grading)
+    assert (result.exit_code, result.stdout) == (1, "wrong\n") and "may be cut short" in result.stderr
+    await trial.check_fair()
 
 
 @pytest.mark.filterwarnings("ignore:.*cut short")

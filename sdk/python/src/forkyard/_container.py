@@ -29,7 +29,7 @@ from datetime import datetime, timedelta, timezone
 from pathlib import Path
 
 from . import _wire, types
-from ._grading import clean_up, log, temporary_snapshot, whole
+from ._grading import clean_up, log, temporary_snapshot
 from ._health import Healthcheck, laid_over
 from ._retries import Call, GraderRetries
 from ._transport import Delays
@@ -568,7 +568,7 @@ class Trial:
         try:
             async with self.guarded(max_output) as box:
                 result = await call(box)
-                await self._check_default_limits(whole(result) if grading else result)
+                await self._check_default_limits(result)
         except asyncio.CancelledError:
             if grading:
                 self.count_grading_delay()
@@ -591,8 +591,6 @@ class Trial:
             raise _unasked("memory", "a process was killed")
         if "processes and threads" in result.hint and self.container.memory_mb is None:
             raise _unasked("processes", "a fork was refused")
-        if result.output_cut and self.container.memory_mb is None:
-            raise _unasked("the wait for a command's output", result.hint)
         if self._has_default_limits():
             asked = time.monotonic()
             try:

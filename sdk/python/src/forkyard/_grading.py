@@ -24,16 +24,6 @@ TTL = 24 * 3600
 log = logging.getLogger("forkyard")
 
 
-def whole(result: Result) -> Result:
-    """Returns a grader's result, unless its output may have been cut."""
-    if result.output_cut:
-        error = Interrupted(f"a grader's result may not be whole. {result.hint}")
-        error.result, error.stdout, error.stderr = result, result.stdout, result.stderr
-        error.stalled, error.stalled_by = result.stalled, result.stalled_by
-        raise error
-    return result
-
-
 def clean_up(transport: Transport, removal: Awaitable[object]) -> Awaitable[None]:
     """Starts a removal that outlives its caller's cancellation, and for which closing the client waits."""
 

@@ -704,7 +704,6 @@ class AsyncSnapshot(Uncopied):
 
         After Interrupted or SandboxLost it tries again in another fork, and raises that once it has made `attempts`.
         By default an attempt may lose a second, or a tenth of its time if that is more.
-        One whose output may have been cut counts as interrupted.
         So does a snapshot that holds an outside connection, as every fork would find that reset.
         A source in `files` or `mounts` may also be a sandbox. It is snapshotted once, and that is deleted at the end.
         The other arguments are those of `fork` and `AsyncSandbox.exec`.
