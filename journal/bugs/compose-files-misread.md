@@ -11,6 +11,7 @@ name was fixed, and the clients split names at dots and dashes. Each included fi
 **Fix.** Such a service gets the other's build, and a Dockerfile that uses the name is refused. Variables are read as Compose reads them, and an unset one is refused in
 every file. The two amendments that cannot be merged rightly are refused by name. The library would merge them rightly only if it read the includes itself, from the
 gateway's disk.
+The first check for unset variables also refused `${X:+--flag=$X}`, where the name is in a branch that is not taken (XCL-6).
 A Dockerfile that names the image through an `ARG` is not noticed.
 
 **Test.** `TestNothingIsSilentlyMisread`.

@@ -289,20 +289,39 @@ func (r *reading) bounded(lookUp func(string) (string, bool)) func(string) (stri
 	}
 }
 
+// usesUnset reports whether an unset variable with no default reaches an assignment's value. One that is quoted, escaped or in a
+// branch that is not taken does not. So it evaluates the assignment with a marker in the place of each.
+func usesUnset(assignment string, lookUp func(string) (string, bool)) bool {
+	const standIn, marker = "FORKYARD_UNSET_VARIABLE", "\x00unset"
+	marked := bareVariable.ReplaceAllStringFunc(assignment, func(use string) string {
+		if _, set := lookUp(strings.Trim(use, "${}")); set || use == "$$" {
+			return use
+		}
+		return "$" + standIn
+	})
+	if marked == assignment {
+		return false
+	}
+	values, _ := dotenv.UnmarshalWithLookup(marked, func(name string) (string, bool) { // it has been parsed once
+		if strings.HasPrefix(name, standIn) { // the text that followed a closing brace has joined the name
+			return marker, true
+		}
+		return lookUp(name)
+	})
+	return slices.ContainsFunc(slices.Collect(maps.Values(values)), func(value string) bool { return strings.Contains(value, marker) })
+}
+
 // readVariables adds those of a file to found. It parses one assignment at a time, so that every use of a variable is counted.
 func (r *reading) readVariables(found types.Mapping, name string, optional bool, given types.Mapping) error {
 	text, err := r.file(name, optional)
 	if err != nil {
 		return err
 	}
-	unset := map[string]bool{}
 	lookUp := r.bounded(func(name string) (string, bool) {
 		if value, set := given[name]; set {
 			return value, true
 		}
-		value, set := found.Resolve(name)
-		unset[name] = !set
-		return value, set
+		return found.Resolve(name)
 	})
 	lines := slices.Collect(strings.Lines(string(text)))
 	if len(lines) > maxEnvLines {
@@ -312,10 +331,8 @@ func (r *reading) readVariables(found types.Mapping, name string, optional bool,
 	for i := range lines {
 		var assigned map[string]string
 		assignment := strings.TrimPrefix(strings.Join(lines[first:i+1], ""), "\ufeff")
-		clear(unset)
 		if assigned, err = dotenv.UnmarshalWithLookup(assignment, lookUp); err == nil {
-			// What is quoted or escaped has not been looked up. The name may be part of a secret.
-			if slices.ContainsFunc(bareVariable.FindAllStringSubmatch(assignment, -1), func(m []string) bool { return unset[m[1]+m[2]] }) {
+			if usesUnset(assignment, lookUp) { // its name may be part of a secret
 				return invalid("line %d of %s uses a variable that is unset, and has no default", first+1, name)
 			}
 			maps.Copy(found, assigned)

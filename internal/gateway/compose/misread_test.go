@@ -18,6 +18,8 @@ func TestNothingIsSilentlyMisread(t *testing.T) {
 		"a stage of that name":    {text: `services: {` + shop + `, b: {build: .}}`, more: []string{"/task/Dockerfile", "FROM i AS shop\nFROM shop\n"}, want: "build=/task "},
 		"a file uses environment": {text: `services: {a: {image: i, env_file: v, environment: {H: db}}}`, more: []string{"/task/v", "A=pg://${H}/app\n"}, want: "A=pg://db/app"},
 		"an unset variable":       {text: `services: {a: {image: i, env_file: v}}`, more: []string{"/task/v", "B=1\nA=${UNSET}\n"}, want: "line 2 of /task/v uses a variable that is unset"},
+		"a branch not taken":      {text: `services: {a: {image: i, env_file: v}}`, more: []string{"/task/v", "B=${OWN:-${U}}\nA=x${U:+--flag=$U}\n"}, want: "A=x."},
+		"a branch taken":          {text: `services: {a: {image: i, env_file: v}}`, more: []string{"/task/v", "A=${OWN:+${U}x}\n"}, want: "line 1 of"},
 		"a quoted dollar":         {text: `services: {a: {image: i, env_file: v}}`, more: []string{"/task/v", "B=${U:-b}\nA='$U'\n"}, want: "A=$U"},
 		"a bare name unsets":      {text: `services: {a: {image: i, env_file: v, environment: [A]}}`, more: []string{"/task/v", "A=file\n"}, want: "A=."},
 		"the project's name":      {text: `{name: shop, services: {a: {image: i, environment: {A: "${COMPOSE_PROJECT_NAME}_db"}}}}`, want: "A=shop_db"},

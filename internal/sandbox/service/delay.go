@@ -29,8 +29,8 @@ const (
 	tolerated = time.Second
 	// toleratedBeats is the same for a stream of events. Some readers have a limit on the time between two, which beats do not renew.
 	toleratedBeats = time.Minute
-	// beat is a chunk with an empty line. Some readers of events, such as Google's, fail on a comment.
-	beat   = "1\r\n\n\r\n"
+	// beat is a chunk with an empty event. Some readers, such as Google's, fail on a comment, and others split a stream at each pair of newlines.
+	beat   = "2\r\n\n\n\r\n"
 	gaveUp = "a program gave up a request to a service that its host had had to send again, or whose answer it was holding back"
 
 	mcpSession = "Mcp-Session-Id"

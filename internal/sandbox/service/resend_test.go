@@ -28,7 +28,7 @@ func TestOnlyEmptyLinesComeBeforeAStreamsFirstEvent(t *testing.T) {
 	p.linger = time.Minute
 	res := must(p.client.Get("http://model"))
 	defer res.Body.Close()
-	if body := string(must(io.ReadAll(res.Body))); body[0] != '\n' || strings.TrimLeft(body, "\n") != "data: 1\n\n" {
+	if body := string(must(io.ReadAll(res.Body))); body[0] != '\n' || strings.ReplaceAll(body, "\n\n", "") != "data: 1" {
 		t.Errorf("the body is %q", body)
 	}
 }
@@ -70,7 +70,7 @@ func TestAResendCostsMCPsStandingStreamNothingUntilItHasAMessage(t *testing.T) {
 		req.Header.Set(mcpSession, "open")
 		res := must(p.client.Do(req))
 		<-asked
-		must(io.ReadFull(res.Body, make([]byte, 2))) // the second keep-alive follows what was sent
+		must(io.ReadFull(res.Body, make([]byte, 4))) // the second keep-alive follows what was sent
 		p.StopSockets()
 		waited := must(p.Save(t.Context(), true))[0].WaitedNs
 		p.StartSockets()
