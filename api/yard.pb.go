@@ -2309,9 +2309,12 @@ type Snapshot struct {
 	LogicalBytes uint64  `protobuf:"varint,10,opt,name=logical_bytes,json=logicalBytes,proto3" json:"logical_bytes,omitempty"`
 	Timing       *Timing `protobuf:"bytes,11,opt,name=timing,proto3" json:"timing,omitempty"`
 	// Why it was not restored on trial before it was saved, so that a fork may find it Incompatible. It is usually empty.
-	Untried       string `protobuf:"bytes,55,opt,name=untried,proto3" json:"untried,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Untried string `protobuf:"bytes,55,opt,name=untried,proto3" json:"untried,omitempty"`
+	// Up to 16 addresses outside to which its programs had connections. Every fork finds those reset.
+	// Below level 5 only the call that takes it is told.
+	OutsideConnections []string `protobuf:"bytes,56,rep,name=outside_connections,json=outsideConnections,proto3" json:"outside_connections,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *Snapshot) Reset() {
@@ -2426,6 +2429,13 @@ func (x *Snapshot) GetUntried() string {
 		return x.Untried
 	}
 	return ""
+}
+
+func (x *Snapshot) GetOutsideConnections() []string {
+	if x != nil {
+		return x.OutsideConnections
+	}
+	return nil
 }
 
 type Image struct {
@@ -9687,7 +9697,7 @@ const file_api_yard_proto_rawDesc = "" +
 	"\x0fpeak_disk_bytes\x18\xc8\x01 \x01(\x04R\rpeakDiskBytes\x12=\n" +
 	"\n" +
 	"containers\x18\xfa\x01 \x03(\v2\x1c.forkyard.v1.ContainerStatusR\n" +
-	"containers\"\xf6\x03\n" +
+	"containers\"\xa7\x04\n" +
 	"\bSnapshot\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x16\n" +
 	"\x06parent\x18\x02 \x01(\tR\x06parent\x12\x18\n" +
@@ -9701,7 +9711,8 @@ const file_api_yard_proto_rawDesc = "" +
 	"\rlogical_bytes\x18\n" +
 	" \x01(\x04R\flogicalBytes\x12+\n" +
 	"\x06timing\x18\v \x01(\v2\x13.forkyard.v1.TimingR\x06timing\x12\x18\n" +
-	"\auntried\x187 \x01(\tR\auntried\x1a9\n" +
+	"\auntried\x187 \x01(\tR\auntried\x12/\n" +
+	"\x13outside_connections\x188 \x03(\tR\x12outsideConnections\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xd1\x01\n" +

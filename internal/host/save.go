@@ -13,6 +13,7 @@ import (
 	"github.com/forkyard/forkyard/api"
 	"github.com/forkyard/forkyard/internal/host/save"
 	"github.com/forkyard/forkyard/internal/ledger"
+	"github.com/forkyard/forkyard/internal/level"
 	"github.com/forkyard/forkyard/internal/sandbox"
 	"github.com/forkyard/forkyard/internal/store/pack"
 	"github.com/forkyard/forkyard/internal/store/snapshot"
@@ -82,16 +83,16 @@ func (h *Host) TakeSnapshot(ctx context.Context, req *api.TakeSnapshotRequest) (
 			snap.Expires = began.Add(ttl)
 		}
 		timing := &api.Timing{QueueUs: time.Since(began).Microseconds()}
-		err := h.snapshotLocked(ctx, b, in, snap, timing)
+		outside, err := h.snapshotLocked(ctx, b, in, snap, timing)
 		if in.ForgetUnreadable(err) {
-			err = h.snapshotLocked(ctx, b, in, snap, timing)
+			outside, err = h.snapshotLocked(ctx, b, in, snap, timing)
 		}
 		if err != nil {
 			return err
 		}
 		h.witnessSoon(ctx, snap.Rev)
 		res = snap.API()
-		res.Timing = timing
+		res.Timing, res.OutsideConnections = timing, outside
 		return nil
 	})
 	if errors.Is(err, ledger.ErrConflict) || errors.Is(err, ledger.ErrRepeated) { // an earlier try has saved it
@@ -124,19 +125,23 @@ func (h *Host) withCaughtUp(ctx context.Context, target *api.Target, fn func(*bo
 	}
 }
 
-func (h *Host) snapshotLocked(ctx context.Context, b *box, in *instance, snap *ledger.Snapshot, timing *api.Timing) error {
+// snapshotLocked returns the capture's outside connections, which a record below level 5 cannot hold.
+func (h *Host) snapshotLocked(ctx context.Context, b *box, in *instance, snap *ledger.Snapshot, timing *api.Timing) ([]string, error) {
 	began := time.Now()
 	capture, err := in.BeginSnapshot(ctx)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	defer capture.Release()
 	timing.StoppedUs, timing.RunUs = capture.Stopped.Microseconds(), time.Since(began).Microseconds()
 	snap.Needs, snap.LogicalBytes = capture.Needs, capture.LogicalBytes
+	if h.ledger.Level() >= level.Five {
+		snap.OutsideConnections = capture.OutsideConnections
+	}
 
 	sample, err := snapshot.SampleUnsaved(ctx, h.chunks, capture.Root)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	lenders := h.findLenders(ctx, sample, b.record.Line)
 	err = h.publishLocked(ctx, b, capture, snap, lenders, timing)
@@ -146,7 +151,7 @@ func (h *Host) snapshotLocked(ctx context.Context, b *box, in *instance, snap *l
 	if err == nil {
 		h.lenders.Add(snap.ID, sample)
 	}
-	return err
+	return capture.OutsideConnections, err
 }
 
 // findLenders returns strangers' snapshots that hold much of the sampled data already.

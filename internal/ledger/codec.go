@@ -195,7 +195,7 @@ func (s *Snapshot) encode() ([]byte, error) {
 		Root: encodeRoot(s.Root), Needs: s.Needs, Spec: s.Spec.WithoutSecrets(), Labels: s.Labels,
 		Created: encodeTime(s.Created), Expires: encodeTime(s.Expires),
 		Parent: s.Parent, Sandbox: s.Sandbox, NewBytes: s.NewBytes, LogicalBytes: s.LogicalBytes, Home: string(s.Home),
-		Untried: s.Untried,
+		Untried: s.Untried, OutsideConnections: s.OutsideConnections,
 	})
 }
 
@@ -212,7 +212,7 @@ func decodeSnapshot(p kv.Pair) (*Snapshot, error) {
 		ID: strings.TrimPrefix(p.Key, snapshotPrefix), Root: root, Needs: m.Needs, Spec: m.Spec, Labels: m.Labels,
 		Created: decodeTime(m.Created), Expires: decodeTime(m.Expires),
 		Parent: m.Parent, Sandbox: m.Sandbox, NewBytes: m.NewBytes, LogicalBytes: m.LogicalBytes, Home: IncarnationID(m.Home),
-		Untried: m.Untried,
+		Untried: m.Untried, OutsideConnections: m.OutsideConnections,
 	}
 	s.landed(p.Rev)
 	return s, nil

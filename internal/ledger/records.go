@@ -195,6 +195,7 @@ type Snapshot struct {
 	NewBytes, LogicalBytes uint64
 	Root                   snapshot.Root
 	Needs, Untried         string
+	OutsideConnections     []string
 	// Home took it, and so is likely to have its data. It guides placement only.
 	Home IncarnationID
 
@@ -208,7 +209,7 @@ func (s *Snapshot) API() *api.Snapshot {
 	return &api.Snapshot{
 		Id: s.ID, Parent: s.Parent, Sandbox: s.Sandbox, Digest: s.Root.Digest().String(), Spec: s.Spec.WithoutSecrets(), Labels: s.Labels,
 		Created: timestamp(s.Created), Expires: timestamp(s.Expires), NewBytes: s.NewBytes, LogicalBytes: s.LogicalBytes,
-		Untried: s.Untried,
+		Untried: s.Untried, OutsideConnections: s.OutsideConnections,
 	}
 }
 

@@ -44,6 +44,8 @@ type Capture struct {
 	OpenFileBytes uint64
 	// LeftOut says which files a capture of files alone had no room for, if any.
 	LeftOut string
+	// OutsideConnections is as in api.Snapshot. Only a snapshot has it.
+	OutsideConnections []string
 	// Trial says whether it has been restored once, or else why not. After BeginSnapshot, call AwaitTrial first.
 	Trial Trial
 

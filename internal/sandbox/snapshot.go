@@ -123,7 +123,12 @@ func (cs *captures) snapshotRun(ctx context.Context, r *run, sink *pack.ScratchW
 	if err := f.readAll(ctx, false, process.CaptureOptions{RunsOn: true, LaterSink: sink.Staging()}); err != nil {
 		return nil, err
 	}
-	return f.endSnapshot(ctx)
+	outside := f.pending.OutsideConnections()
+	c, err := f.endSnapshot(ctx)
+	if c != nil {
+		c.OutsideConnections = outside
+	}
+	return c, err
 }
 
 // clocksRan is why a slow snapshot interrupts, if it cannot be hidden.

@@ -582,10 +582,12 @@ type Snapshot struct {
 	NewBytes     uint64                 `protobuf:"varint,9,opt,name=new_bytes,json=newBytes,proto3" json:"new_bytes,omitempty"`
 	LogicalBytes uint64                 `protobuf:"varint,10,opt,name=logical_bytes,json=logicalBytes,proto3" json:"logical_bytes,omitempty"`
 	// The incarnation that took it.
-	Home          string `protobuf:"bytes,11,opt,name=home,proto3" json:"home,omitempty"`
-	Untried       string `protobuf:"bytes,55,opt,name=untried,proto3" json:"untried,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Home    string `protobuf:"bytes,11,opt,name=home,proto3" json:"home,omitempty"`
+	Untried string `protobuf:"bytes,55,opt,name=untried,proto3" json:"untried,omitempty"`
+	// From level 5.
+	OutsideConnections []string `protobuf:"bytes,56,rep,name=outside_connections,json=outsideConnections,proto3" json:"outside_connections,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *Snapshot) Reset() {
@@ -700,6 +702,13 @@ func (x *Snapshot) GetUntried() string {
 		return x.Untried
 	}
 	return ""
+}
+
+func (x *Snapshot) GetOutsideConnections() []string {
+	if x != nil {
+		return x.OutsideConnections
+	}
+	return nil
 }
 
 // Family is the receipt of one fork.
@@ -1395,7 +1404,7 @@ const file_internal_ledger_internal_recordpb_record_proto_rawDesc = "" +
 	"\x05saved\x18\x03 \x01(\v2\x12.forkyard.v1.SavedR\x05saved\x12\x18\n" +
 	"\aexpires\x18\x04 \x01(\x03R\aexpires\x12\x10\n" +
 	"\x03rev\x18\x05 \x01(\x03R\x03rev\x12\x19\n" +
-	"\blife_rev\x18\x06 \x01(\x03R\alifeRev\"\xc8\x03\n" +
+	"\blife_rev\x18\x06 \x01(\x03R\alifeRev\"\xf9\x03\n" +
 	"\bSnapshot\x12,\n" +
 	"\x04root\x18\x01 \x01(\v2\x18.forkyard.ledger.v1.RootR\x04root\x12\x14\n" +
 	"\x05needs\x18\x02 \x01(\tR\x05needs\x12%\n" +
@@ -1409,7 +1418,8 @@ const file_internal_ledger_internal_recordpb_record_proto_rawDesc = "" +
 	"\rlogical_bytes\x18\n" +
 	" \x01(\x04R\flogicalBytes\x12\x12\n" +
 	"\x04home\x18\v \x01(\tR\x04home\x12\x18\n" +
-	"\auntried\x187 \x01(\tR\auntried\x1a9\n" +
+	"\auntried\x187 \x01(\tR\auntried\x12/\n" +
+	"\x13outside_connections\x188 \x03(\tR\x12outsideConnections\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\x99\x01\n" +

@@ -30,6 +30,8 @@ type tcpSocket struct {
 	waiting   int // connections in a listener's queue
 	// lastHeard is about when a connection last got anything.
 	lastHeard time.Time
+	// outside says that it is connected, and that its other end is not on the sandbox's loopback or in its containers.
+	outside bool
 }
 
 // TCPQuietSince reports whether no connection has moved since then, or is about to. The kernel sends what it has
@@ -39,6 +41,17 @@ func (c *Capture) TCPQuietSince(then time.Time) bool {
 	return !slices.ContainsFunc(c.tcp, func(s *tcpSocket) bool {
 		return s.Phase == TCPSocket_CONNECTING || s.InTransit > 0 || s.lastHeard.After(then.Add(-2*tick))
 	})
+}
+
+// OutsideConnections returns some of the addresses outside to which programs have connections, which a restore resets.
+func (cs Captures) OutsideConnections() (addresses []string) {
+	const most = 16
+	for s := range cs.allTCP {
+		if s.outside && len(addresses) < most && !slices.Contains(addresses, s.route.remote.String()) {
+			addresses = append(addresses, s.route.remote.String())
+		}
+	}
+	return addresses
 }
 
 func tcpInfo(fd int) *unix.TCPInfo {
@@ -248,7 +261,7 @@ func (c *Capture) settleLoner(s *tcpSocket, fd int) error {
 	}
 	switch {
 	case other == nil || other.held:
-		s.Phase = TCPSocket_RESET
+		s.Phase, s.outside = TCPSocket_RESET, !s.route.remote.Addr().IsLoopback()
 		return nil
 	case !hasSentFin(other.state):
 		return notNow("a TCP connection that has only just been made")

@@ -1,0 +1,91 @@
+"""A fork resets the connections that programs have made to the outside, so no trial, retry or grade starts from one."""
+
+import os
+import pickle
+import time
+
+import e2b
+import pytest
+from preemption import TIMED, preempting
+
+from forkyard import Interrupted
+from forkyard._container import IDLE, Container, Trial
+from forkyard._health import Healthcheck
+
+from .outside import SERVER, Outside
+
+#: It answers on port 7000 with what it gets from the outside, over one lasting connection.
+SERVICE = f"""
+import socket
+database = socket.create_connection(("{SERVER}", 80))
+server = socket.create_server(("127.0.0.1", 7000))
+open("/up", "w").close()
+while True:
+    client, _ = server.accept()
+    database.sendall(b"42")
+    client.sendall(database.recv(100))
+"""
+START = ["sh", "-c", 'setsid python3 -c "$0" >/dev/null 2>&1 & until [ -e /up ]; do sleep 0.05; done', SERVICE]
+ASK = """python3 -c 'import socket; assert socket.create_connection(("127.0.0.1", 7000)).recv(100) == b"42"'"""
+
+
+@pytest.fixture
+def yard(cluster):
+    def echo(connection):
+        while data := connection.recv(100):
+            connection.sendall(data)
+
+    Outside(cluster).serve(echo)
+    return cluster.start()
+
+
+async def test_a_task_that_keeps_a_connection_is_prepared_for_each_trial(yard):
+    """CON-5."""
+    ready = Healthcheck("until [ -e /up ]; do sleep 0.05; done", 60, 60, waits=False)
+    container = Container(image="base", entrypoint=["python3", "-c", SERVICE], task_healthcheck=ready, network=True)
+    job = time.time()
+    for _ in range(2):
+        trial = Trial(container, {})
+        try:
+            await trial.start("keeps-a-connection", job)
+            assert (await trial.exec(ASK)).exit_code == 0
+        finally:
+            await trial.stop()
+    assert (yard.sandboxes(), [one for one in yard.snapshots() if "forkyard.prepared" in one.labels]) == ([], [])
+
+
+async def test_a_grader_is_not_retried_in_a_fork_that_lacks_a_connection(yard):
+    """CON-1."""
+    trial = Trial(Container(image="base", command=IDLE, network=True), {})
+    try:
+        await trial.start("retried", time.time())
+        await trial.exec(START)
+        with preempting(1), pytest.raises(Interrupted):
+            await trial.exec(f"{TIMED} && {ASK}", grading=True)
+    finally:
+        await trial.stop()
+
+
+def test_no_grade_starts_from_an_outside_connection(yard):
+    box = yard.create("base", network=True)
+    box.exec(["python3", "-c", f"import socket; socket.create_connection(('{SERVER}', 80)).close()"])
+    assert box.snapshot().grade("true").exit_code == 0
+    box.exec(START)
+    taken = box.snapshot()
+    for snapshot in taken, pickle.loads(pickle.dumps(taken)):
+        with pytest.raises(Interrupted, match=f"{SERVER}:80"):
+            snapshot.grade(ASK)
+    assert taken.info().outside_connections == [f"{SERVER}:80"]
+
+
+def test_a_wait_for_a_harmed_job_is_no_timeout(yard):
+    """CLI-1."""
+    assert os.environ["E2B_API_URL"].startswith("http://127.0.0.1:")
+    theirs = e2b.Sandbox.create(network={"allow_out": [SERVER]})
+    box = yard.sandbox(theirs.sandbox_id)
+    box.exec(START)
+    box.pause()
+    box.resume()
+    with pytest.raises(e2b.SandboxException, match="was interrupted") as caught:
+        theirs.commands.run("sleep 600", timeout=4)
+    assert not isinstance(caught.value, e2b.TimeoutException)
