@@ -17,8 +17,16 @@ type callLine struct {
 	mu      sync.Mutex
 	waiting []*uint64 // their sizes
 	// pledged is what those under way may take, and movedAt when one last began or ended, or became the first.
-	pledged uint64
-	movedAt time.Time
+	pledged  uint64
+	underWay int
+	movedAt  time.Time
+}
+
+// hasOnlyOne reports whether one call is under way, and none waits.
+func (l *callLine) hasOnlyOne() bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.underWay == 1 && len(l.waiting) == 0
 }
 
 // wanted returns the size of the first, if only others' leaving can make room for it.
@@ -56,8 +64,8 @@ func (l *callLine) admit(bytes uint64, fits func(pledged uint64) bool, wait func
 		isFirst, pledged, still := l.firstLocked() == &bytes, l.pledged, time.Since(l.movedAt)
 		l.mu.Unlock()
 		if isFirst && (fits(pledged) || pledged == 0 && still > largeCallPatience) {
-			l.change(func() { l.pledged += bytes })
-			return func() { l.change(func() { l.pledged -= bytes }) }
+			l.change(func() { l.pledged, l.underWay = l.pledged+bytes, l.underWay+1 })
+			return func() { l.change(func() { l.pledged, l.underWay = l.pledged-bytes, l.underWay-1 }) }
 		}
 		if !wait() {
 			return nil
@@ -72,9 +80,10 @@ func (rt *Runtime) AwaitedRoom() (memory, disk uint64) {
 
 // admitLargeCall is the sandbox's process.Admitter. No call takes more than the sandbox's limit leaves.
 // One of no size is the next part of a copy that has been admitted, and waits only while the sandbox is held.
+// Even then it goes on if there are others: only one that is alone is admitted without room, and the others wait for its end.
 func (s *Sandbox) admitLargeCall(call process.LargeCall, wait func() bool) (done func()) {
 	if call.Bytes == 0 {
-		for s.Resources.held.Load() {
+		for s.Resources.held.Load() && s.rt.largeWrites.hasOnlyOne() {
 			if !wait() {
 				return nil
 			}

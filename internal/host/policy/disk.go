@@ -137,7 +137,11 @@ func (st *step) relieveDisk() {
 	}
 	need := shortfall + st.settings.DiskMargin/2
 	largest := st.candidates(func(s *Sandbox) bool { return s.Local > 0 })
-	slices.SortStableFunc(largest, func(a, b *Sandbox) int { return cmp.Compare(b.Local, a.Local) })
+	// One that could not be moved goes last, as it may be waiting for another that can.
+	triedAt := func(s *Sandbox) time.Duration { return st.history[s.ID].run.tried[Displace].began }
+	slices.SortStableFunc(largest, func(a, b *Sandbox) int {
+		return cmp.Or(cmp.Compare(triedAt(a), triedAt(b)), cmp.Compare(b.Local, a.Local))
+	})
 	var all uint64
 	for _, s := range largest {
 		all += s.Local
