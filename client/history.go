@@ -44,6 +44,8 @@ type pastCall struct {
 	// began and ended are by history.clock.
 	began, ended uint64
 	start        time.Time
+	// gap is for how long no call had begun, and no command had been seen to end, before it.
+	gap time.Duration
 	// answered says that its caller has had an answer that stands, and failure what kind of error that was, if it had no effect.
 	answered bool
 	failure  api.Failure_Kind
@@ -198,7 +200,7 @@ func (h *history) add(c *pastCall) int {
 		h.addSeen(p)
 	}
 	c.after, c.began, c.start = h.latest, h.tick(), time.Now()
-	h.changed, h.changedAt = c.began, c.start
+	c.gap, h.changed, h.changedAt = c.start.Sub(h.changedAt), c.began, c.start
 	h.calls, h.bytes = append(h.calls, c), h.bytes+c.bytes
 	for h.bytes > mostCallBytes || len(h.calls) > mostCalls {
 		h.forgetOldest()

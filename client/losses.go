@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+	"time"
 )
 
 // A replay needs proof that the save is whole, and that each number from its count to the latest belongs to a call of this handle's.
@@ -29,6 +30,8 @@ type losses struct {
 	// obstacle says why a replay could not give the same state, if it could not.
 	obstacle       string
 	lacksProcesses bool
+	// idle is the gap after the last call.
+	idle time.Duration
 }
 
 func (l *losses) addUnknown(what string) {
@@ -80,6 +83,7 @@ func (h *history) lossesOf(generation uint64, state savedState) (found losses) {
 		return found
 	}
 	found = h.compare(calls, generation, state.count, state.running)
+	found.idle = time.Since(h.changedAt)
 	// Such a save ends its generation. So a later number shows that the sandbox had started from it.
 	found.lacksProcesses = state.filesOnly && h.latest <= state.count
 	if found.lacksProcesses {

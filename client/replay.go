@@ -88,8 +88,8 @@ func isClosed(c <-chan struct{}) bool {
 func replay(ctx context.Context, heir *Sandbox, lost *losses, queue time.Duration) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	pace := pacer{awaited: map[string]bool{}}
-	began, commands, seen := time.Now(), map[string]*replayed{}, lost.seen
+	var last time.Time // when a call was last made, or a command seen to end
+	commands, seen := map[string]*replayed{}, lost.seen
 	command := func(id string) *replayed {
 		if commands[id] == nil {
 			output := prefixes{all: sums{ignored: heir.client.replayIgnores}}
@@ -108,6 +108,9 @@ func replay(ctx context.Context, heir *Sandbox, lost *losses, queue time.Duratio
 			if err != nil {
 				return err
 			}
+			if seen[0].ended {
+				last = time.Now()
+			}
 		}
 		return nil
 	}
@@ -119,7 +122,8 @@ func replay(ctx context.Context, heir *Sandbox, lost *losses, queue time.Duratio
 		if err := awaitBefore(call.began); err != nil {
 			return err
 		}
-		pace.before(&call)
+		keepApart(last, call.gap)
+		last = time.Now()
 		var err error
 		if req, ok := call.req.(*api.ExecRequest); !ok {
 			err = heir.resend(ctx, &call)
@@ -139,31 +143,13 @@ func replay(ctx context.Context, heir *Sandbox, lost *losses, queue time.Duratio
 	if err := awaitBefore(^uint64(0)); err != nil {
 		return err
 	}
-	pace.keepApart(began)
+	keepApart(last, lost.idle)
 	return nil
 }
 
-// A pacer puts each call of a replay in a later second than the last, if it was in one. Python's bytecode goes by whole seconds.
-type pacer struct {
-	last time.Time
-	// awaited has the commands that are not in the background. A delay of their input would count against their timeouts.
-	awaited map[string]bool
-}
-
-func (p *pacer) before(call *pastCall) {
-	if req, ok := call.req.(*api.ExecRequest); ok && !req.Background {
-		p.awaited[call.key] = true
-	}
-	if !p.awaited[call.command()] {
-		p.keepApart(call.start)
-	}
-}
-
-func (p *pacer) keepApart(start time.Time) {
-	if !p.last.IsZero() && p.last.Unix() != start.Unix() {
-		time.Sleep(1020 * time.Millisecond) // a file then gets a time in another second, whatever its host's clock says
-	}
-	p.last = start
+// keepApart repeats a caller's wait since last, up to a second. Python's bytecode goes by whole seconds, so files must not get closer times than they had.
+func keepApart(last time.Time, gap time.Duration) {
+	time.Sleep(time.Until(last.Add(min(gap, 1020*time.Millisecond))))
 }
 
 func (s *Sandbox) resend(ctx context.Context, call *pastCall) error {
@@ -231,20 +217,22 @@ func (c *replayed) compare(ctx context.Context, heir *Sandbox, was progress) err
 	return nil
 }
 
-// awaitEnd waits for that long, and again for as long as it then finds the sandbox paused.
+// awaitEnd waits for that long, and begins again whenever it finds the sandbox paused.
 func (c *replayed) awaitEnd(ctx context.Context, heir *Sandbox, patience time.Duration) error {
-	for {
+	const looks = 16
+	for left := looks; left > 0; left-- {
 		select {
 		case <-c.done:
 			return nil
-		case <-time.After(patience):
+		case <-time.After(patience / looks):
 		}
 		if info, err := heir.Get(ctx); err != nil {
 			return err
-		} else if info.State != api.Sandbox_PAUSED {
-			return diverged("the replay of %s has not ended", c.name)
+		} else if info.State == api.Sandbox_PAUSED {
+			left = looks + 1
 		}
 	}
+	return diverged("the replay of %s has not ended", c.name)
 }
 
 func (c *replayed) compareSoFar(ctx context.Context, was progress) error {

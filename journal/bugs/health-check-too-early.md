@@ -12,6 +12,8 @@ Level 5 stores the five settings, and a file's are laid over the image's one by 
 
 `Up` is repeated in each trial's fork, where it must not wait again. So a host says how long each container's command has run, by the sandbox's own clock, and the first check is due at that age.
 
+At first the wait made no call that counts as use, so a sandbox with a short `ttl` expired inside its own `create`. A check of this fix found that (XCL-4).
+
 **Cost.** A create waits as long as Docker would, which is 30 s for a check that sets no interval. The providers pay that once for a task.
 Where the interval was not stored, it is taken to be 30 s, or the check's whole patience if that is less.
 

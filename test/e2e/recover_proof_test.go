@@ -96,7 +96,7 @@ func TestRecoverNeedsProof(t *testing.T) {
 		box := must(c.Create(ctx, "base"))(t)
 		for _, name := range []string{"/a", "/b", "/c"} {
 			sh(t, box, "touch "+name)
-			time.Sleep(time.Until(time.Now().Truncate(time.Second).Add(1010 * time.Millisecond)))
+			time.Sleep(1050 * time.Millisecond)
 		}
 		heir, _, err := box.Recover(ctx, replay)
 		check(t, err)

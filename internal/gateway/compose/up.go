@@ -182,6 +182,10 @@ func (u *starting) awaitHealth(ctx context.Context, c *api.Container, mayComplet
 			if err := sleep(ctx, pause); err != nil {
 				return err
 			}
+			// Unlike a look at the containers, a call to a file keeps the sandbox from expiring.
+			if _, err := u.box.In(c.Name).Stat(ctx, "/"); err != nil && api.KindOf(err) != api.Invalid { // the container may have ended
+				return err
+			}
 			given, failed = given+pause, false
 			continue
 		}

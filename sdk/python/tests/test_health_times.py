@@ -62,3 +62,9 @@ async def test_a_service_that_has_run_for_its_interval_is_checked_at_once(yard, 
     await _compose.up(child)
     checked = await child.exec("stat -c %.9Y /seen")
     assert 0 < float(checked.stdout) - float(before.stdout) < 6
+
+
+# XCL-4
+async def test_a_sandbox_does_not_expire_while_it_waits_for_its_first_check(yard, labels, tmp_path):
+    box = await yard.create(compose=task(tmp_path, f"{{test: '{CHECK}', interval: 16s}}"), labels=labels, ttl=8)
+    assert (await box.info()).state == "live"

@@ -3,7 +3,6 @@
 import asyncio
 import io
 import pickle
-import time
 
 import pytest
 
@@ -128,7 +127,7 @@ async def test_a_replay_whose_command_never_ends_is_raised(box, monkeypatch):
 async def test_calls_that_were_in_different_seconds_are_so_in_a_replay(box):
     for name in "abc":
         await box.exec(f"touch /{name}")
-        await asyncio.sleep(1.01 - time.time() % 1)
+        await asyncio.sleep(1.05)
     heir = await box.recover(replay=True)
     assert len(set((await heir.exec("touch /d; stat -c %Y /a /b /c /d")).stdout.split())) == 4
 

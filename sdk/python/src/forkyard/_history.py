@@ -8,6 +8,7 @@ that this and the Go client must both pass. See journal/recover.md.
 from __future__ import annotations
 
 import itertools
+import os
 import stat
 import time
 import weakref
@@ -51,8 +52,8 @@ class Call:
     #: The highest number that the handle knew when it began.
     after: int
     began: int = field(default_factory=_ticks.__next__)
-    #: The second of the wall clock in which it began.
-    second: int = field(default_factory=lambda: int(time.time()))
+    #: For how many seconds no call had begun, and no command had been seen to end, before it.
+    gap: float = 0
     ended: int = 0
     #: Zero if the host gave none, as for a repeat.
     number: int = 0
@@ -214,8 +215,9 @@ class History:
         self._generation = self._latest = self._forgotten = 0
         # When the last call of any kind began, and when the last recovery was asked for.
         self._last_call = self._recovery_began = 0
-        # Whether it has learnt how far the sandbox's numbers had got, since it was last pickled for another to use.
-        self._knows_count, self._lent = False, 0
+        # The process in which it has learnt how far the sandbox's numbers had got, since it was last pickled for
+        # another to use. A forked process has a copy, and that knows nothing of the others' calls.
+        self._counted_in, self._lent = 0, 0
         # The digest of the last state that it has seen saved or started from.
         self._digest = ""
         #: The generation whose loss has been raised and passed over, until the caller accepts what has come after it.
@@ -225,10 +227,13 @@ class History:
 
     def note_start(self, digest: str) -> None:
         """Is for a fork, a recovery or a rollback that this very handle has made."""
-        self._knows_count, self._digest = True, digest
+        self._counted_in, self._digest = os.getpid(), digest
 
     def note_pickle(self) -> None:
-        self._knows_count, self._lent = False, now()
+        self._counted_in, self._lent = 0, now()
+
+    def idle_seconds(self) -> float:
+        return time.monotonic() - self._changed_at
 
     def note_call(self) -> None:
         self._last_call = next(_ticks)
@@ -240,7 +245,7 @@ class History:
         self._enter(target["generation"])
         for command in list(self._progress):
             self._add_seen(self._progress.pop(command))
-        call = Call(method, target["key"], request, target["generation"], self._latest)
+        call = Call(method, target["key"], request, target["generation"], self._latest, gap=self.idle_seconds())
         self._calls.append(call)
         self._changed, self._changed_at = call.began, time.monotonic()
         self._bytes += call.size
@@ -265,7 +270,8 @@ class History:
         self._enter(call.generation)
         if call.generation == self._generation:
             self._latest = max(self._latest, call.number)
-            self._knows_count |= call.number > 0 and call.began > self._lent
+            if call.number > 0 and call.began > self._lent:
+                self._counted_in = os.getpid()
         if call.generation > self.passed:
             self.passed = 0
 
@@ -307,7 +313,8 @@ class History:
 
     def note_pause(self, mark: int) -> None:
         """Is for one that began after that moment. It may be another task's, so it accepts no call for its caller."""
-        self._knows_count |= mark > self._lent
+        if mark > self._lent:
+            self._counted_in = os.getpid()
         if self.network_changed < mark:
             self.network_changed = 0
 
@@ -370,7 +377,7 @@ class History:
         found.lacks_processes = state.has_files_only and self._latest <= state.count
         if found.lacks_processes:
             found.add_unknown("all its processes, as only its files were saved")
-        if not self._knows_count:
+        if self._counted_in != os.getpid():
             found.add_unknown("whatever other handles have done, as no answer has told this one of that")
         if state.is_harmed:
             found.obstacle = "its last save has a harmed background job"

@@ -28,6 +28,8 @@ QUEUE = 60.0
 _TRIES = 3
 #: Output that a caller had seen after some seconds must come again within so many times that, and the time to queue.
 _SLOWEST = 4
+#: In that time a replay looks this often whether its sandbox is paused, which begins the time again.
+_LOOKS = 16
 #: After this many seconds, a file gets a time in another second, whatever its host's clock says.
 _NEXT_SECOND = 1.02
 #: These tell of the first run's own delays, or would save in the midst of a replay.
@@ -101,6 +103,8 @@ class Recovery:
         if replay and not self._replays:
             raise Invalid(f"sandbox {old.id} has been recovered without a replay")
         try:
+            if self._task.cancelled():
+                raise Diverged(f"the replay of {old.id} was cut short, as its client or its event loop has ended")
             heir = await asyncio.shield(self._task)
         except ForkyardError:
             if replay or not self.heir:
@@ -116,6 +120,7 @@ class Recovery:
         return self.heir
 
     async def _recover(self, old: AsyncSandbox, replay: bool, queue: float) -> AsyncSandbox:
+        idle = old._history.idle_seconds()
         if not (heir := self.heir):
             await self._check_worthwhile(old)
             heir = await self._replace(old, replay, queue)
@@ -128,7 +133,7 @@ class Recovery:
                 if replay and losses.obstacle:
                     raise Diverged(f"sandbox {old.id} cannot be replayed: {losses.obstacle}")
                 if replay:
-                    await _Replay(heir, queue).run(losses)
+                    await _Replay(heir, queue).run(losses, idle)
                 return heir
             except Diverged:
                 raise
@@ -199,23 +204,23 @@ class _Replay:
     """Begins the calls in the order in which they took effect, each after what its caller had seen before it."""
 
     def __init__(self, heir: AsyncSandbox, queue: float) -> None:
-        self._heir, self._queue, self._second = heir, queue, int(time.time())
+        self._heir, self._queue = heir, queue
         self._following: dict[str, tuple[AsyncCommand, asyncio.Task[Any]]] = {}
         self._names: dict[str, str] = {}
 
-    async def run(self, losses: Losses) -> None:
-        seen, second = deque(losses.seen), 0
-        awaited = {call.key for call in losses.replay if call.method == EXEC and "background" not in call.request}
+    async def run(self, losses: Losses, idle: float) -> None:
+        """`idle` is the gap between the last call and the recovery."""
+        seen, last = deque(losses.seen), 0.0
         try:
-            for call in losses.replay:
-                while seen and seen[0].at < call.began:
-                    await self._await(seen.popleft())
-                if call.command not in awaited:  # a delay of its input would count against its timeout
-                    second = await _keep_apart(second, call.second)
-                await self._make(call)
-            for rest in seen:
-                await self._await(rest)
-            await _keep_apart(second, self._second)
+            for call in (*losses.replay, None):
+                while seen and (not call or seen[0].at < call.began):
+                    await self._await(event := seen.popleft())
+                    last = time.monotonic() if isinstance(event, Ending) else last
+                # Python's bytecode goes by whole seconds, so files must not get closer times than they had.
+                await _sleep_until(last + min(call.gap if call else idle, _NEXT_SECOND))
+                if call:
+                    await self._make(call)
+                    last = time.monotonic()
         finally:
             tasks = [task for _, task in self._following.values()]
             for task in tasks:
@@ -293,8 +298,11 @@ class _Replay:
 
     async def _await_end(self, ending: Ending, name: str) -> None:
         command, task = self._following[ending.command]
-        while not (await asyncio.wait([task], timeout=_SLOWEST * ending.seconds + max(self._queue, QUEUE)))[0]:
-            if (await self._heir.info()).state != "paused":
+        patience = _SLOWEST * ending.seconds + max(self._queue, QUEUE)
+        looks_left = _LOOKS
+        while not (await asyncio.wait([task], timeout=patience / _LOOKS))[0]:
+            looks_left = _LOOKS if (await self._heir.info()).state == "paused" else looks_left - 1
+            if not looks_left:
                 raise Diverged(f"the replay of {name} has not ended")
         try:
             await task
@@ -312,11 +320,8 @@ class _Replay:
         self._following.pop(ending.command)
 
 
-async def _keep_apart(last: int, second: int) -> int:
-    """Puts a call in a later second than the last, if it was in one. Python's bytecode goes by whole seconds."""
-    if last and second != last:
-        await asyncio.sleep(_NEXT_SECOND)
-    return second
+async def _sleep_until(due: float) -> None:
+    await asyncio.sleep(due - time.monotonic())
 
 
 def _compare(name: str, stream: str, output: bytearray, got: Checksum, was: Checksum) -> None:
