@@ -11,7 +11,7 @@ It keeps them through a sleep as long as it has computed, up to 5 s, so graders 
 If a command computes after it has given them back, the host remembers its text, and its retries keep theirs for twice as long as it slept.
 
 **A bug of the first fix (XHO-1),** found by the check of be7f63f2. Such retries kept their cores through any sleep, and waits for a reservation counted as backlog. So two graders that hung asleep had an idle host grade nothing,
-and refuse forks, for two minutes. That wait now counts only while commands compute on half of the cores. `TestGradersThatHangAsleepKeepNobodyWaiting` shows it.
+and refuse forks, for two minutes. That wait now counts only while commands want three quarters of the cores. `TestGradersThatHangAsleepKeepNobodyWaiting` shows it.
 
 **The cost.** Graders with one thread and the default `cpus` run half as many at a time, unless their task has `cpus=1`. On a host of two or three cores, one endless grader now keeps the others waiting until its timeout, or for two minutes.
 

@@ -348,3 +348,13 @@ func TestGradersThatHangAsleepKeepNobodyWaiting(t *testing.T) {
 		d.mustStartWithin(t, 10*time.Second, others)
 	})
 }
+
+func TestOnlyGradersThatUseTheCoresMakeAHostRefuseGroups(t *testing.T) {
+	for threads, refused := range map[float64]bool{1: false, 2: true} {
+		d := &drawnHost{Rand: rand.New(rand.NewPCG(1, 1)), policy: New(Defaults()), host: idleHost(4096 * mib), byTicket: map[Ticket]*job{}}
+		d.run(10*time.Second, d.add(8, 0, Request{Bounded: true, CPUs: 2}, stage{length: never, threads: threads}))
+		if ticket, granted := d.policy.Ask(d.host.Now, Request{Kind: Group, Count: 2}); slices.Contains(granted, ticket) == refused {
+			t.Errorf("beside graders with %v threads, a new group waits for %q", threads, d.policy.Why(ticket))
+		}
+	}
+}

@@ -42,7 +42,10 @@ func (st *step) givingWay() map[ID]bool {
 	return lowered
 }
 
-// coresAreBusy leaves a quarter of the cores for the host's own work. A sandbox that is alone has nobody to give way to.
+// busyShare leaves a quarter of the cores for the host's own work.
+const busyShare = 0.75
+
+// coresAreBusy counts a core for each sandbox. A sandbox that is alone has nobody to give way to.
 func (p *Policy) coresAreBusy() bool {
-	return p.queue.slots.first > max(0.75*float64(p.sample.Cores), 1)
+	return p.queue.slots.first > max(busyShare*float64(p.sample.Cores), 1)
 }

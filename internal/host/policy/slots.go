@@ -101,7 +101,7 @@ func (p *Policy) waitsForHost(r *request) bool {
 		return r.Kind == Wake
 	case r.Replayed || r.why == Pausing:
 		return false
-	case r.Bounded && r.why == CoresBusy && 2*math.Round(p.queue.slots.demand) < float64(p.sample.Cores): // they are only reserved
+	case r.Bounded && r.why == CoresBusy && p.queue.slots.demand < busyShare*float64(p.sample.Cores): // they are only reserved
 		return false
 	case r.why == Growth:
 		return p.isKnownToGrow(r)
@@ -154,7 +154,9 @@ func (p *Policy) countSlots(now time.Duration, h *slotHistory) {
 
 	use := slotUse{recent: unmeasured.recent + measured.recent, long: unmeasured.long + measured.long, express: unmeasured.express + measured.express}
 	use.first = min(use.recent+use.long, 1)
-	use.demand = measured.recent + measured.express + measured.long
+	if measured.recent+measured.express+measured.long > 0 {
+		use.demand = h.demand
+	}
 	use.bounded = p.reserved(now, h)
 	if use.recent > 0 && p.queue.slowFamilies[h.family] {
 		use.ofSlowFamilies = use.recent
