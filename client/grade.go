@@ -25,7 +25,7 @@ type Grading struct {
 // Unless req has a bound, that is a second, or a tenth of the command's time if that is more.
 //
 // After api.Interrupted or api.SandboxLost it tries again in another fork, and returns that error once it has made all its
-// attempts. Output that may have been cut counts as Interrupted, and AcceptInterrupted does not apply. Any other outcome is final.
+// attempts. AcceptInterrupted does not apply. Any other outcome is final.
 // A snapshot that holds an outside connection is Interrupted at once, as every fork would find that reset.
 func (s *Snapshot) Grade(ctx context.Context, req *api.ExecRequest, how Grading) (result *Result, err error) {
 	switch {
@@ -70,11 +70,7 @@ func (s *Snapshot) gradeOnce(ctx context.Context, req *api.ExecRequest, options 
 		return nil, err
 	}
 	defer forks[0].discard(ctx)
-	result, err := forks[0].exec(ctx, req, Output{})
-	if err == nil && result.Exit.OutputCut {
-		err = api.Errorf(api.Interrupted, "the grader's output may have been cut: %s", result.Exit.Hint)
-	}
-	return result, err
+	return forks[0].exec(ctx, req, Output{})
 }
 
 // discard destroys a sandbox. It returns when that is done or ctx ends, and in the second case goes on in the background.

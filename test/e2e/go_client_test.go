@@ -100,6 +100,14 @@ func TestGoClient(t *testing.T) {
 		wantKind(t, "with a bound", err, api.Interrupted)
 	})
 
+	t.Run("what a solution leaves running voids no grade", func(t *testing.T) {
+		req := &api.ExecRequest{Script: "true | sleep 1h & echo wrong; exit 1", MaxLostUs: new(time.Hour.Microseconds())}
+		result := must(must(create(t).Snapshot(ctx))(t).Grade(ctx, req, client.Grading{}))(t)
+		if string(result.Stdout) != "wrong\n" || result.Exit.Code != 1 || !result.Exit.OutputCut {
+			t.Errorf("it gave %q and %v", result.Stdout, result.Exit)
+		}
+	})
+
 	t.Run("a grade is made again in a clean fork", func(t *testing.T) {
 		task, rollout, labels := must(create(t).Snapshot(ctx))(t), create(t), map[string]string{"role": "grader"}
 		sh(t, rollout, "echo 42 >/answer")
