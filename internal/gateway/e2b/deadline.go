@@ -83,6 +83,9 @@ func excused(lost *api.Stalled) time.Duration {
 
 // sharing returns what a command has lost as any may on a healthy host: to neighbours' use of the cores, and to loading.
 func sharing(lost *api.Stalled) time.Duration {
+	if lost.GetInterrupted() {
+		return 0
+	}
 	return time.Duration(lost.GetCpuUs()+lost.GetStoreUs()+lost.GetHostUs()) * time.Microsecond
 }
 
@@ -188,15 +191,12 @@ func (g *guest) excuse(ctx context.Context, f *following) string {
 	defer stream.Close()
 	for stream.Receive() {
 		if started := stream.Msg().GetStarted(); started != nil {
-			if started.Stalled.GetInterrupted() {
-				return started.Stalled.Reason
-			}
 			lost := time.Duration(f.delay.Load()) + excused(started.Stalled)
 			if shared := sharing(started.Stalled); shared < time.Since(f.arrived)/sharingShare {
 				lost -= shared
 			}
 			if lost < leastExcuse {
-				return ""
+				return started.Stalled.GetReason() // a reset or a harmed job takes none of its time
 			}
 			return "it has lost " + lost.Round(time.Millisecond).String() + " through no fault of its own"
 		}
