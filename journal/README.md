@@ -115,6 +115,7 @@ An *independent* check or review is one by a model that had not written what it 
 - [Cold files](cold-files.md)
 - [Who runs first on a full host, and when it says no](seats.md) (saying no is replaced by [one policy](policy.md))
 - [Admitting commands and starts by cores](admission-by-cores.md)
+- [One way out of the host's queues](way-out.md)
 - [Gathering scattered pages, and a quicker codec](gathered-chunks.md)
 - [Placement and routing with many gateways](placement.md)
 - [Placing a storm](storm-placement.md)

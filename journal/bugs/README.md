@@ -3,6 +3,10 @@
 One file for each: its ids, how it showed, its cause, its fix, its test and its cost. They are kept up to date. The open ones are in
 [known-issues.md](../../docs/known-issues.md). To find one by its id: `grep -lw MEM-1 journal/bugs/*`.
 
+- [A daemon that was only short of CPU was called suspended](a-busy-daemon-is-called-suspended.md)
+- [A snapshot killed a program that a second thread had just exec'd](a-dead-leader-lets-its-successor-go.md)
+- [A delay that a restore had hidden still interrupted the command](a-hidden-delay-interrupts.md)
+- [A pause that skipped its trial was acknowledged, and never resumed](a-skipped-trial-never-resumes.md)
 - [A failing trainer ended its successor's lease](a-trainer-ends-anothers-lease.md)
 - [Inspect scored a sample whose time limit a fault had used up](abandoned-commands-lost-time.md)
 - [An interrupted `ADD` of an archive fails at its second try](add-is-not-made-again.md)
@@ -16,8 +20,13 @@ One file for each: its ids, how it showed, its cause, its fix, its test and its 
 - [Our Harbor provider loses the times of artifacts](artifacts-lose-their-times.md)
 - [A background job lost time, and nobody was told](background-time.md)
 - [A full loopback connection's backlog crosses to the receiver at a restore](backlog-crosses-at-a-restore.md)
+- [A backup from between a restore and its take-over restored with no new era](backup-before-a-take-over.md)
+- [A backup exited with 0, and lacked acknowledged saves](backup-from-a-lagging-member.md)
+- [A backup lost its lock for good, and blamed the store](backup-loses-its-lock.md)
 - [Bad replies were taken for damage in the store](bad-replies.md)
+- [Four resumes of one label killed a gateway](batches-exhaust-a-gateway.md)
 - [A sandbox was blamed for a store that others had filled](blamed-for-the-store.md)
+- [Calls to sandboxes whose pause is waiting take all of a host's slots](blocked-commands-hold-slots.md)
 - [A Dockerfile could use up a gateway's memory](build-memory.md)
 - [A built image keeps a step's `/etc/hosts` and `/etc/resolv.conf`](built-image-keeps-hosts.md)
 - [Cached file names stopped a host for good, and outlived their sandboxes](cached-names-stop-a-host.md)
@@ -34,10 +43,12 @@ One file for each: its ids, how it showed, its cause, its fix, its test and its 
 - [Captures of offloaded sandboxes deadlocked each other](captures-deadlock.md)
 - [After a drain, the wait for jobs ended before they had had their time](catch-up-ends-early.md)
 - [A chain of long links holds the daemon](chain-of-long-links.md)
+- [A sandbox with a changed clone had none of its files salvaged](changed-clones-are-not-salvaged.md)
 - [A process's child lost pages that its parent was freeing](child-loses-pages.md)
 - [Children expire before their fork is answered](children-expire-early.md)
 - [A fork succeeds with children that never ran](children-never-ran.md)
 - [Chromium hung once under `make torture`](chromium-hangs.md)
+- [Reads of clones blocked write-back, and the host restarted](clone-reads-block-write-back.md)
 - [The Go client's `Conn.Close` throws away what `Write` has accepted](close-drops-written-bytes.md)
 - [A closed connection counts for as long as its server leaves it open](closed-connections-count.md)
 - [A new gateway closed all egress, and that was scored](closed-egress-scored.md)
@@ -51,9 +62,13 @@ One file for each: its ids, how it showed, its cause, its fix, its test and its 
 - [A compaction passes the capacity, and fills the store](compaction-passes-capacity.md)
 - [Compaction destroyed states that a backup of etcd held](compaction-ruins-a-backup.md)
 - [A compose file was not read as Compose reads it](compose-differences.md)
+- [A small compose file took a gateway's core for ever, or all its memory](compose-file-takes-a-gateway.md)
+- [Images, variables and includes of a compose file were silently misread](compose-files-misread.md)
+- [No compose task with a network started on Linux 6.12](compose-on-linux-6-12.md)
 - [The providers passed over `restart`, `tty` and some links](compose-settings-passed-over.md)
 - [A connection that was made just after a host's restart was reset](connection-tied-to-a-predecessor.md)
 - [A stall of etcd or a pause used up a trial's time](connectors-clocks-in-a-stall.md)
+- [The console's forms and keys did other things than they said](console-controls.md)
 - [A late answer replaces the console's open dialog](console-dialog-replaced.md)
 - [The console's errors vanish](console-errors-vanish.md)
 - [The console's fork joins the run that it looks at](console-fork-joins-the-run.md)
@@ -82,6 +97,7 @@ One file for each: its ids, how it showed, its cause, its fix, its test and its 
 - [A data set that was imported lost its `dev`](data-set-loses-dev.md)
 - [A host whose disk has died stays live](dead-disk.md)
 - [Dead TCP sockets came back as something else](dead-tcp-sockets.md)
+- [A pause with a deadline saved a few siblings of every group, and no whole group](deadline-saves-no-whole-group.md)
 - [Default limits were scored through Docker's API, and behind a timeout](default-limits-scored-again.md)
 - [A sandbox can earn an excuse by delaying the start of its own command](delayed-start-is-excused.md)
 - [A new file gets the number of a deleted one that is still held](deleted-files-numbers.md)
@@ -129,6 +145,7 @@ One file for each: its ids, how it showed, its cause, its fix, its test and its 
 - [E2B's pause after a drain did nothing, and the sandbox was destroyed](e2b-pause-after-drain.md)
 - [E2B's `create` from a snapshot asks the registry first](e2b-snapshot-asks-the-registry.md)
 - [Through E2B, our faults still came as timeouts](e2b-timeouts.md)
+- [Whom an E2B command runs as depends on its gateway's cache](e2b-user-from-a-cache.md)
 - [A host saved into an earlier copy of the store, or into a mistyped bucket of a new cluster](earlier-copy-of-the-store.md)
 - [afa1f0ce's SDK repeated input that a newer one had sent](earlier-sdk-repeats-input.md)
 - [Egress drops a server's early answer to an upload](early-answer-dropped.md)
@@ -138,13 +155,17 @@ One file for each: its ids, how it showed, its cause, its fix, its test and its 
 - [One member of etcd that comes back empty, as a cluster of its own, ends the sandboxes of each host that turns to it](empty-member-of-etcd.md)
 - [A capture drops a ^D that follows a literal return](end-of-file-behind-a-return.md)
 - [A capture that never ended wedged its pause group, `destroy` and the host's shutdown](endless-capture.md)
+- [Two groups whose tests never end stop all other commands](endless-loops-starve-others.md)
+- [Reads of `/proc/1/environ` killed the daemon](environ-kills-the-daemon.md)
 - [Errors passed a sandbox's escape sequences to the terminal](errors-drive-the-terminal.md)
 - [An etcd that took no writes cost a host](etcd-without-writes.md)
 - [A host stood still while a busy disk read its own code](evicted-code.md)
 - [A thread's exec or exit during a stop crashed the program, or failed the capture](exec-during-a-stop.md)
+- [After `forkyard exec ... | head`, the next command failed as a fault](exec-into-head.md)
 - [A pause used up the timeout of Inspect's `exec_remote`](exec-remote-timeout.md)
 - [Replacing an API key lost Docker's execs](exec-sealed-with-the-old-key.md)
 - [The documented S3 Express URL reached ordinary S3](express-endpoint.md)
+- [A batch whose sandboxes had all failed counted as "ok"](failed-batch-counts-as-ok.md)
 - [A `remove` that had failed landed later](failed-call-lands-later.md)
 - [A restore that failed could let its programs run](failed-restore-runs.md)
 - [A resume that failed left a lost sandbox paused](failed-resume-hides-a-loss.md)
@@ -154,6 +175,7 @@ One file for each: its ids, how it showed, its cause, its fix, its test and its 
 - [Failover is late beside an etcd that is slow and stalls](failover-beside-a-stalled-etcd.md)
 - [Failover takes minutes beside a slow etcd](failover-beside-slow-etcd.md)
 - [On a busy machine the daemon blamed lazyfs for a wait of its own](false-silence.md)
+- [Thousands of processes that waited for pages killed the daemon](faults-exhaust-the-daemon.md)
 - [Faults were scored in Harbor's tasks of several steps, and under Inspect's `--score-on-error`](faults-in-steps.md)
 - [The text of /proc has other numbers than stat](fdinfo-numbers.md)
 - [The fence cut system calls short](fence-cuts-calls-short.md)
@@ -174,6 +196,7 @@ One file for each: its ids, how it showed, its cause, its fix, its test and its 
 - [An iteration ended early, and a forked worker hung](followers-and-forked-workers.md)
 - [A fork lacked the result of a job that had just ended](fork-lacks-result.md)
 - [A client that a forked worker inherited stalled its parent](forked-client.md)
+- [Trials and retries started from snapshots that held outside connections](forks-that-lose-outside-connections.md)
 - [`forward` cuts an upload that waits for its server](forward-cuts-a-waiting-upload.md)
 - [A forwarded connection tries only one gateway](forward-tries-one-gateway.md)
 - [Lazily freed memory still counted](freed-memory-counts.md)
@@ -182,8 +205,10 @@ One file for each: its ids, how it showed, its cause, its fix, its test and its 
 - [Sandboxes that cannot be captured freeze their host](frozen-host.md)
 - [`fsck` believes a second janitor that has the wrong store](fsck-believes-a-wrong-store.md)
 - [After a restore of etcd, `fsck` misses packs that nothing needs](fsck-misses-what-nobody-needs.md)
+- [`fsck` named only one of the records that needed a missing pack](fsck-names-one-record.md)
 - [fsck in parts cannot outlast etcd's history](fsck-outlasted.md)
 - [A full disk lost writes that had succeeded](full-disk-loses-writes.md)
+- [Once etcd was a third full, periodic saves stopped and files were not salvaged](full-etcd-stops-salvages.md)
 - [Nothing refuses the fork that fills etcd](full-etcd.md)
 - [On forkyard up, a full host fences itself](full-host-fences-itself.md)
 - [A store that was full, or failed writes, went unreported and could not be collected](full-store.md)
@@ -191,12 +216,14 @@ One file for each: its ids, how it showed, its cause, its fix, its test and its 
 - [A gateway that faced an empty etcd stayed ready, and found nothing](gateway-on-an-empty-etcd.md)
 - [A caller with no key could use up a gateway's memory](gateway-strangers.md)
 - [Generated code sees other inode numbers](generated-code.md)
+- [A group's graders interrupt each other on an idle host](graders-interrupt-each-other.md)
 - [A graft after a restore committed a snapshot whose packs were gone](graft-after-a-restore.md)
 - [A rollout makes its grader's fork fail as if the cluster had](graft-does-not-restore.md)
 - [A clean grader scored the files of a harmed job](graft-drops-marks.md)
 - [A graft renumbers files that the rollout never touched](graft-renumbers.md)
 - [A graft hands a descriptor to another file](graft-swaps-an-open-file.md)
 - [A mounted data set takes a fork's room](graft-takes-room.md)
+- [Siblings that grow together are interrupted, as their growth is forgotten](growth-is-forgotten.md)
 - [A destroy or a rollback ends a forwarded connection cleanly](half-an-answer-ends-cleanly.md)
 - [Our Harbor provider gave the agent its tests, and read three compose settings otherwise than Docker](harbor-compose-order.md)
 - [A verifier could not read private tests, and two compose settings were misread](harbor-tests-unreadable.md)
@@ -205,19 +232,27 @@ One file for each: its ids, how it showed, its cause, its fix, its test and its 
 - [A harness that met the default limit on output was scored](harness-output-limit-is-scored.md)
 - [A stream of events has one try's headers and another's body](headers-of-an-earlier-try.md)
 - [`/healthz` was "ok" with every janitor dead, or with etcd at its quota](health-beside-dead-janitors.md)
+- [A health check passed on a database's temporary server](health-check-too-early.md)
 - [A small writer was held for ever](held-for-ever.md)
 - [A forwarded connection that a fault holds up is scored](held-forward-is-scored.md)
 - [A held command waited with no error](held-in-silence.md)
 - [Through E2B, a held command ended half a second to a second later than the manual says](hold-asked-too-late.md)
+- [A hold gave up on a sandbox that could not be captured for a while](hold-gives-up.md)
+- [A hold that met another pause's commit was acknowledged and dropped](hold-meets-a-commit.md)
+- [A hold existed only in its hosts' memory](hold-only-in-memory.md)
 - [A hold for an outage of etcd is scored](hold-without-etcd-is-scored.md)
+- [A change of labels brought a hold back, or took one away](holds-and-new-labels.md)
 - [A host that had served a restore drill made the real cluster lose every sandbox](host-from-a-drill.md)
 - [Neighbours used up the host's threads, and a bystander's failure was scored](host-threads.md)
 - [A wait for the host uses up an agent's time, and that is scored](host-uses-up-agents-time.md)
 - [A host that is cut from the store attracts work](host-without-store.md)
 - [Hosts that shared a machine filled it, and died in reclaim](hosts-fill-their-machine.md)
+- [A file of over 3.2 GiB was copied whole by every fork that wrote to it](huge-files-are-not-cloned.md)
+- [If the image server hung, calls to its sandboxes were never decided](hung-image-server.md)
 - [An image's or a build's id gave another worker's image](id-through-a-moving-tag.md)
 - [`NAME:latest` ran, or built on, the wrong image](image-name-spellings.md)
 - [With two janitors and a large store, nothing that an image reached was compacted](images-in-no-part.md)
+- [A client that was killed during `create(compose=)` left its built images for good](images-of-a-killed-client.md)
 - [A published image passed its open network on](images-pass-on-egress.md)
 - [A displaced sandbox never expires](immortal-sandboxes.md)
 - [`image import` cut a name at its first dot](import-cuts-the-name.md)
@@ -246,7 +281,9 @@ One file for each: its ids, how it showed, its cause, its fix, its test and its 
 - [A keyed command's result went after four minutes](keyed-result-goes-early.md)
 - [A replay across an upgrade gave a snapshot of a later state](keyed-snapshot-across-an-upgrade.md)
 - [`up` replaced a user's keys, a failed rollback lost its sandbox, and a whole backup goes unnoticed](keys-rollbacks-and-whole-backups.md)
+- [A lapsed run's sandboxes expired before the cluster had paused them](lapsed-run-expires.md)
 - [Threads in large inherited directories killed lazyfs](large-directories.md)
+- [A few large sandboxes get their small neighbours interrupted](large-sandboxes-interrupt-small-ones.md)
 - [The last packet of a pipe came back as plain bytes](last-packet-of-a-pipe.md)
 - [A store that answered after 65 s was never heard](late-answers-never-heard.md)
 - [On a crowded machine a sandbox was lost for its copies, and a stop timed out](late-on-a-crowded-machine.md)
@@ -256,6 +293,7 @@ One file for each: its ids, how it showed, its cause, its fix, its test and its 
 - [A call that had been answered acted again](late-tries.md)
 - [A late try by id alone landed after a loss or a rollback](late-try-by-id.md)
 - [Memory that was freed lazily counted again after a move](lazily-freed-memory.md)
+- [One idle child with a pipe as its input voided every grade](leftover-voids-a-grade.md)
 - [Touching or overwriting a loaded library changed its paged data](library-data-follows-copy-up.md)
 - [A capture adds ends of file to lines that end in `VEOL`, and cuts them](lines-that-end-in-veol.md)
 - [An `O_TMPFILE` that had been linked and was still open made a save impossible to restore](linked-tmpfile.md)
@@ -267,6 +305,8 @@ One file for each: its ids, how it showed, its cause, its fix, its test and its 
 - [Locks on `/dev/null` and the limit files were shared by all sandboxes of a host](locks-on-shared-inodes.md)
 - [Three races of a capture](locks-terminals-filters.md)
 - [A host gave another cluster's logs](logs-of-another-cluster.md)
+- [A store outage of over three minutes lost sandboxes on healthy hosts](long-outage-loses-sandboxes.md)
+- [Nothing tidied up when an event loop ended](loops-that-end.md)
 - [`commands` and `forward` never get over a loss](loss-is-told-for-ever.md)
 - [Sandboxes were lost on a full link](lost-on-a-full-link.md)
 - [Through E2B, a lost sample was a timeout, and Harbor's prebuilt templates were not guarded](lost-sample-through-e2b.md)
@@ -284,6 +324,7 @@ One file for each: its ids, how it showed, its cause, its fix, its test and its 
 - [An mremap of several mappings moved some](mremap-of-several.md)
 - [`docker rm -f NAME` could remove a stranger](name-taken-for-an-id.md)
 - [Sockets name another peer or address once theirs has gone](names-of-dead-peers.md)
+- [A removed service's name still leads to 127.0.0.12](names-of-removed-services.md)
 - [Narrowing open egress resets connections with a listed name](narrowing-resets-listed-names.md)
 - [Neighbours use up a host's connections, and a bystander's refusals are scored](neighbours-use-up-connections.md)
 - [A nested option took a gigabyte of a gateway](nested-docker-option.md)
@@ -299,10 +340,14 @@ One file for each: its ids, how it showed, its cause, its fix, its test and its 
 - [Three things are shown otherwise than in a container](not-as-in-a-container.md)
 - [Notices piled up in the daemon](notices-pile-up.md)
 - [After an offload, workers that only read were killed](offload-multiplies-workers.md)
+- [An offload to a slow disk stopped a job for seconds, and nobody was told](offload-stops-a-job.md)
+- [After CPU was stolen, a host spends its cores on offloads and does not catch up](offloads-on-busy-cores.md)
+- [A role with the old bucket's URL, or a copy of a backup, ended every running sandbox](old-bucket-declares-a-restore.md)
 - [A gateway of 4cffd5c6 ignores a newer client's options](old-gateway-ignores-options.md)
 - [After an upgrade, saves and images with no processes were refused](old-saves-without-processes.md)
 - [Siblings that each read a large file in one call are lost](one-large-read.md)
 - [Siblings that each write a large file in one call are lost](one-large-write.md)
+- [`docker-proxy` gave one free port to several containers](one-port-for-several-containers.md)
 - [A connection that waits to be accepted takes its listener's later options](options-of-waiting-connections.md)
 - [Ready events and waiting threads change their order](order-of-events-and-waiters.md)
 - [After a janitor's restart, an outage of the store lengthens a sandbox's life twice](outage-counted-twice.md)
@@ -314,9 +359,11 @@ One file for each: its ids, how it showed, its cause, its fix, its test and its 
 - [Output that a fault kept from its caller was dropped, and that was scored](output-dropped.md)
 - [Ordinary output killed the daemon](output-memory.md)
 - [Standard output and standard error came out of order](outputs-out-of-order.md)
+- [Siblings that overwrite a clone fill their host's disk](overwritten-clones-fill-the-disk.md)
 - [Through E2B, a sandbox that died at its own memory limit was excused](own-memory-limit-through-e2b.md)
 - [Through E2B, verifiers and Inspect score a rollout whose own timeout a pause has used up](own-timeouts-through-e2b.md)
 - [The janitor deletes packs that an operator has put back](packs-put-back-are-deleted.md)
+- [A small sandbox's pause took five minutes to be refused](page-tables-in-every-clone.md)
 - [`fsck` took a proxy's page for an empty listing](page-taken-for-a-listing.md)
 - [A page that was gone failed every capture](page-that-is-gone.md)
 - [The pager's page tables had no bound for the host](pager-page-tables.md)
@@ -325,20 +372,25 @@ One file for each: its ids, how it showed, its cause, its fix, its test and its 
 - [A parked sandbox with a running command never woke](parked-and-never-woken.md)
 - [A parked job slept through a timer of TCP's](parked-behind-a-tcp-timer.md)
 - [Parks that kept coming kept a call out for ever](parks-keep-a-call-out.md)
+- [A command waits for a park that nobody needs any more](parks-outlive-their-shortage.md)
+- [A full host resets the requests that its sandboxes are serving](parks-reset-served-requests.md)
 - [A capture cuts text that was pasted into a terminal](pasted-text-is-cut.md)
 - [A pause drops a lookup that is under way](pause-drops-a-lookup.md)
 - [A pause gave up on a sandbox for its size](pause-gives-up-for-size.md)
 - [A pause and a resume hid a loss that somebody else had recovered](pause-hides-a-loss.md)
 - [A pause by label missed the forks that were made during it](pause-misses-forks.md)
+- [A pause by label succeeded while recovered rollouts ran on](pause-misses-recoveries.md)
 - [A pause by label fails for the destroyed](pause-of-the-destroyed.md)
 - [A pause was refused when others had filled the disk](pause-on-a-full-disk.md)
 - [A pause shortened a wait on the wall clock, and that was scored](pause-shortens-a-wall-clock-wait.md)
+- [Several pauses of one label took many minutes, and others' sandboxes expired](pauses-of-one-label.md)
 - [A return to a periodic save reset a download, and that was scored](periodic-save-resets-connections.md)
 - [A handle that was pickled while paused never heard of a loss](pickle-forgets-its-pause.md)
 - [Input in pieces went on into an older state](pieces-across-a-loss.md)
 - [A sandbox that had used up its quota of pipe buffers was lost](pipe-quota.md)
 - [E2B's port proxy cut a piece out of a request's body](port-proxy-eats-a-body.md)
 - [A request to a port ended an E2B sandbox's pause](port-request-ends-a-pause.md)
+- [SWE-ReX gets a fault or a default limit as the agent's own failure](ports-carry-no-verdict.md)
 - [An open `/proc` file of a process that had ended lost the sandbox](proc-files-of-the-dead.md)
 - [/proc/PID/mem gave EIO](proc-mem.md)
 - [The providers scored a kill at a limit that the task never set](providers-score-default-limits.md)
@@ -350,14 +402,19 @@ One file for each: its ids, how it showed, its cause, its fix, its test and its 
 - [`raise-level` succeeded at a gateway that had not been upgraded](raise-level-at-an-old-gateway.md)
 - [Rare answers that differ after a restore](rare-answers-differ.md)
 - [Six rare states lost the sandbox](rare-states-never-restore.md)
+- [After a resume, the host killed a process that was within its memory limit](read-ahead-counts-twice.md)
 - [Reading a file whose pack was missing never returned](read-of-a-missing-pack.md)
 - [A reader that came while the host copied a file up mapped the old bytes](reader-during-a-fill.md)
 - [A process whose first thread had exited kept reading a file's old bytes](reader-without-a-first-thread.md)
 - [Many reads at once cost a host its sandboxes](reads-at-once.md)
 - [After some 14,000 saves that each leave a new file, a running sandbox's saves and its next resume are `Invalid`](record-outgrows-its-limit.md)
+- [After a restore, `recover` called a running sandbox lost](recover-after-a-restore.md)
+- [A recovered trial lacked its sidecar, or diverged on the provider's own probe](recovered-trials-lack-their-start.md)
+- [Recovery in Go and in Python had drifted apart](recovery-in-go.md)
 - [A loop of recoveries never ends](recovery-loops.md)
 - [A snapshot undoes the parent's `shutdown` of a connection that waits to be accepted](redial-forgets-shutdown.md)
 - [A whiteout beneath what its layer has replaced acts on other files](redundant-whiteouts.md)
+- [After one `SlowDown`, saves no longer wrote around a silent storage node](refusal-stops-renames.md)
 - [The create that followed an import was refused for disk that was free](refused-after-an-import.md)
 - [The command line dropped errors of its input](refused-input-is-dropped.md)
 - [A debugger keeps its sandbox from being paused](refused-pauses.md)
@@ -370,11 +427,20 @@ One file for each: its ids, how it showed, its cause, its fix, its test and its 
 - [docker-py's `run(remove=True)` lost the end of the output](removed-under-its-reader.md)
 - [Lives ended while their owners were trying to renew them, and others became a day](renewals-that-could-not-land.md)
 - [A client's own repeat swallows a read's `Interrupted`](repeat-swallows-interrupted.md)
+- [A repeated `create(compose=, key=)` destroyed the first call's sandbox](repeated-compose.md)
 - [A repeated fork queues behind itself](repeated-fork-queues.md)
 - [A repeated rollback hides a later loss](repeated-rollback-hides-a-loss.md)
+- [`etcd.sh replace` erased a member that the quorum needed](replace-ends-the-quorum.md)
+- [A replay squeezed files' times together](replay-and-file-times.md)
+- [A replay misjudged a forked worker, the end of its event loop, and a hold](replay-and-its-own-process.md)
 - [A replay lets a later call overtake a cancelled command](replay-overtakes-a-cancelled-command.md)
+- [A replay never returned after a command with a file as its input](replay-that-never-returns.md)
+- [A replay trusted its history unless it saw a gap](replay-without-proof.md)
 - [A host that missed one reply of etcd ended all its sandboxes](reply-lost-before-a-compaction.md)
+- [`forkyard report` left out a dead host without naming it](report-hides-a-host.md)
+- [The time of a cancelled request was paid back to the wrong commands, or never](resend-paid-back-later.md)
 - [A service's request that is sent again uses up the program's own timer](resent-request-uses-up-a-timer.md)
+- [After a pause, space that an open file had reserved was gone](reserved-space-is-lost.md)
 - [A capture drops a connection that was reset before it was accepted](reset-before-accept.md)
 - [We reset a command's outside connections, and its failure was scored](reset-connections.md)
 - [A restore needed more processes than the sandbox had, so one near its limit was lost](restore-at-the-process-limit.md)
@@ -401,13 +467,17 @@ One file for each: its ids, how it showed, its cause, its fix, its test and its 
 - [A salvage dropped the mark of a job that a fault had harmed](salvage-drops-marks.md)
 - [Keyed commands ran again on salvaged files](salvage-forgets-keys.md)
 - [A salvage was given up at the first obstacle](salvage-given-up-too-soon.md)
+- [A salvage put volumes back at their first paths, and forgot ended containers](salvage-moves-volumes-back.md)
 - [A clone whose blocks have been shifted cannot be salvaged](salvage-of-a-shifted-clone.md)
 - [After a salvage, `upload` follows the sandbox's own links](salvage-trusts-links.md)
+- [A repeated pause waited minutes for one-byte reads from one slow storage disk](save-waits-for-a-slow-read.md)
 - [A saved image was imported as a root file system](saved-image-as-a-root.md)
 - [Damaged scratch ends a sandbox whose memory is in the store too](saved-memory-is-read-from-scratch.md)
 - [Saves were acknowledged by another store than the one that had been checked](saves-at-a-wrong-endpoint.md)
 - [`save_every` stopped for a job that polled its output](saves-stop-for-a-polling-job.md)
 - [Stopping our scope ended the sandboxes' programs, and that was scored](scope-signals-programs.md)
+- [With `replay_ignores`, a rollout's output took the trainer's memory](search-of-a-flood.md)
+- [A second hold of the same sandboxes waited for all their saves](second-hold-waits.md)
 - [Two offloads turned a buffer to zeros](second-userfaultfd.md)
 - [A program under ThreadSanitizer cannot be saved with a System V segment](segment-under-sanitizer.md)
 - [Through E2B, a separate verifier scored a trial that had met a fault](separate-verifier-through-e2b.md)
@@ -421,6 +491,7 @@ One file for each: its ids, how it showed, its cause, its fix, its test and its 
 - [`/dev/.shm` lost attributes, and a directory there refused every capture](shm-attributes.md)
 - [`shmdt` leaves most of a restored segment attached](shmdt-leaves-pieces.md)
 - [A host that was cut off for 4 s held up a service's answer, and that was scored](short-cut-holds-up-an-answer.md)
+- [On a busy host, a correct script of short programs timed out](short-programs-lose-time-unseen.md)
 - [Reads that wait for more came back short](short-reads.md)
 - [Short silences of lazyfs were overcharged, or missed](short-silence-overcharged.md)
 - [Short stalls of a gateway use up a trial's time](short-stalls-of-a-gateway.md)
@@ -429,17 +500,21 @@ One file for each: its ids, how it showed, its cause, its fix, its test and its 
 - [A signalfd in a shared epoll no longer wakes its process](signalfd-wakes-another.md)
 - [A silent endpoint held a call for a minute](silent-endpoint.md)
 - [In Python, a resume by label rolled rollouts back in silence](silent-resume.md)
+- [Destroying paused siblings one by one, growing records, or a restore took etcd to `NOSPACE`](single-destroys-fill-etcd.md)
 - [After a long stall, a job that had nothing to do interrupted the next command](sleeper-taken-for-busy.md)
 - [Names that resolve on the host fail in a sandbox](slow-and-long-dns-answers.md)
 - [A slow pause or resume let its own sandboxes expire](slow-batch-uses-up-lives.md)
 - [A host is very slow before it refuses](slow-before-refusing.md)
 - [A slow first write was called `Uncapturable`](slow-copy-uncapturable.md)
+- [One slowly growing command stops its siblings' commands](slow-grower-stops-siblings.md)
+- [A grader that reads an inherited database is always `Interrupted`](slow-inherited-files.md)
 - [A slow park used up a program's own timeout](slow-park-runs-the-clock.md)
 - [A slow restore fired a command's own timeout](slow-restore.md)
 - [A slow store was scored](slow-store.md)
 - [Small answers that differ after a restore](small-answers-differ.md)
 - [Small errors of the Python SDK](small-client-errors.md)
 - [Slips of the command line and of `upload`](small-client-slips.md)
+- [Compaction of 0.7 GiB of small files killed both janitors](small-files-exhaust-a-janitor.md)
 - [Small things change in silence](small-silent-changes.md)
 - [Three smaller faults of the clients](smaller-faults-of-clients.md)
 - [Smaller ways to hurt a neighbour](smaller-holes.md)
@@ -450,8 +525,12 @@ One file for each: its ids, how it showed, its cause, its fix, its test and its 
 - [After a restore, a handle forked another state](snapshot-id-given-again.md)
 - [A snapshot's key gave a state that had been undone](snapshot-key-after-a-rollback.md)
 - [A long snapshot uses up a running program's own timeout](snapshot-uses-up-a-timeout.md)
+- [Many snapshots at once killed a host's daemon](snapshots-exhaust-a-host.md)
+- [Snapshots expired while the roles had a mistyped bucket](snapshots-expire-on-a-wrong-bucket.md)
 - [The file of a bound socket is a new one after a restore](socket-file-is-new.md)
 - [Every socket belonged to root after a restore](socket-owner.md)
+- [Siblings that write a byte to a sparse file fill their host's disk](sparse-copies-fill-the-disk.md)
+- [Background jobs keep their weight while commands lose theirs](spinning-jobs-keep-their-weight.md)
 - [A command that waited in `splice` on its stdout stopped its timeout, and every capture](splice-on-stdout.md)
 - [A pipe that was filled by `splice` lost most of its bytes](spliced-pipe.md)
 - [A stale copy runs when its host wakes](stale-copy-runs.md)
@@ -460,6 +539,7 @@ One file for each: its ids, how it showed, its cause, its fix, its test and its 
 - [A stale hint makes a sandbox unreachable](stale-hint.md)
 - [After a reboot, deploy/'s scripts can take one daemon for another, and so pass over one or stop the wrong one](stale-pid-files.md)
 - [A stall could fail the first write to a mapped file](stall-fails-a-first-write.md)
+- [Each stall of etcd of over 5 s begins the wait for a dead host again](stall-restarts-a-failover.md)
 - [No role could start beside a full etcd, and nothing watched the size of etcd's file](start-at-nospace.md)
 - [A job from `start` failed in a stall, and what it left was scored](started-job-in-a-stall.md)
 - [Discards starved a page fault](starved-fault.md)
@@ -469,14 +549,18 @@ One file for each: its ids, how it showed, its cause, its fix, its test and its 
 - [A stopped terminal or a full listen queue kept a sandbox from being paused](stopped-terminal-full-queue.md)
 - [A gateway that stopped could cut an E2B command's stream before it had said why](stopping-gateway-cuts-its-last-words.md)
 - [A stopping host killed processes for a full disk, or a store that refused some reads](stopping-host-blames-the-sandbox.md)
+- [A stopping host gives up after two tries on a sandbox that cannot be captured](stopping-host-gives-up.md)
 - [A running host saved into a store that the cluster had left, and `fsck` of a wrong store called everything missing](store-moved-under-a-host.md)
 - [A sandbox expires while its resume or its save waits for the store](store-outage-uses-up-lives.md)
 - [A host whose writes the store refuses looks healthy](store-refuses-writes.md)
 - [The directory store acknowledged a pack whose write had failed](store-write-error.md)
+- [Keep-alives and resends broke streams of events that were right](streams-that-readers-reject.md)
+- [Sandboxes that could not be captured held up everybody else's pause](stubborn-captures-hold-up-pauses.md)
 - [Stubs broke text relocations](stubs-and-relocations.md)
 - [Stubs changed the processor's flags](stubs-change-flags.md)
 - [Stubs were written into data that lies in the text](stubs-in-data.md)
 - [A transfer that was half done swallows a reset](swallowed-reset.md)
+- [A collection went on deleting after `gc --hold` had returned](sweep-under-a-hold.md)
 - [A take-over let calls in before it had found compacted states](take-over-before-moves.md)
 - [A full store cannot be taken over](take-over-of-a-full-store.md)
 - [A slower janitor undid the take-over after a full stop](take-over-undone.md)
@@ -485,10 +569,12 @@ One file for each: its ids, how it showed, its cause, its fix, its test and its 
 - [A thaw could miss a thread, and nobody was told](thaw-misses-a-thread.md)
 - [The first capture crashed a thread that waited next to a call site](thread-blocked-in-site.md)
 - [A restore counts a timeout from its thread's last wake-up](timeout-from-last-wake.md)
+- [A command that waited for a harmed job ended as E2B's own timeout](timeouts-of-harmed-commands.md)
 - [A stopped timer was started by a restore, and two other kinds of timer lost the sandbox](timers.md)
 - [Times and attributes change at a fork](times-and-attributes.md)
 - [An `O_TMPFILE` that has had its name can be given another](tmpfile-linked-twice.md)
 - [`download` joined two versions of a file](torn-download.md)
+- [`truncate` turned a large inherited file into zeros](truncate-gives-zeros.md)
 - [`docker rmi` of one commit deleted another](two-commits-one-id.md)
 - [Two first writes and a seek stopped a sandbox for good](two-first-writes-deadlock.md)
 - [`raise-level` succeeds beside an older gateway that shares its machine with a newer one](two-gateways-on-a-machine.md)
@@ -518,17 +604,22 @@ One file for each: its ids, how it showed, its cause, its fix, its test and its 
 - [An upload wrote through the links that a sandbox had left](upload-through-links.md)
 - [`upload` follows a rollout's link in a graft, or from before an upgrade](upload-trusts-old-links.md)
 - [A capture drops what follows an urgent byte on a connection that is not accepted](urgent-byte-before-accept.md)
+- [A trial at its own limit had no reward, or too high a one](verifier-at-the-trials-own-limit.md)
 - [Through E2B, verifiers and Inspect scored a program that we had interrupted](verifiers-reads-on.md)
 - [verifiers scored a rollout whose timeout a pause had used up](verifiers-scores-a-pause.md)
+- [verifiers scored a timeout that the cluster had used up](verifiers-scores-the-clusters-time.md)
 - [The purge took a needed pack's last copy, and two kinds of lifecycle rule were misread](versions-and-rules.md)
 - [vmsplice kept evicted base pages alive](vmsplice-pins-bases.md)
+- [Calls that waited for a hold took etcd down](waiting-calls-flood-etcd.md)
 - [A parked sandbox with a full disk and an unlinked file could not wake](wake-on-a-full-disk.md)
+- [A sandbox that was waking when its daemon crashed had no files salvaged](waking-sandbox-is-not-salvaged.md)
 - [A pause fired timeouts on the wall clock](wall-clock-timeouts.md)
 - [A recursive E2B watch dies when a directory becomes a file](watch-and-a-replaced-directory.md)
 - [An inotify watch was taken for one on a file of another file system](watch-on-another-file-system.md)
 - [A watch on a removed directory that was still in use kept a sandbox from being saved](watch-on-removed-directory.md)
 - [A watch reports a name of ours for a file that was unlinked and replaced](watch-sees-our-name.md)
 - [An open E2B watch undid an acknowledged pause](watch-undoes-a-pause.md)
+- [Watchers heard nothing of a rollout's files, or had its grade refused](watchers-miss-grafts.md)
 - [A watch in /sys refused every save, and a blocked timer's signals multiplied](watches-and-ticks.md)
 - [WebSockets outlived their clients](websockets-outlive-clients.md)
 - [Whose kill it was is guessed](whose-kill.md)
