@@ -35,8 +35,8 @@ func (j *Janitor) diff(ctx context.Context, req *api.DiffRequest, send func(*api
 	if err != nil {
 		return err
 	}
-	defer done()
-	reader, err := j.chunks()
+	defer func() { done() }()
+	reader, err := j.diffReader()
 	if err != nil {
 		return err
 	}
@@ -52,7 +52,16 @@ func (j *Janitor) diff(ctx context.Context, req *api.DiffRequest, send func(*api
 	flush := func() error {
 		batch := changes
 		changes = nil
-		return send(&api.DiffResponse{Changes: batch})
+		done() // its caller may never read
+		done = func() {}
+		if err := send(&api.DiffResponse{Changes: batch}); err != nil {
+			return err
+		}
+		again, err := j.memory.diffing.take(ctx)
+		if err == nil {
+			done = again
+		}
+		return err
 	}
 	err = snapshot.DiffTrees(ctx, reader, from, to, func(name string, before, after *snapshot.Entry) error {
 		change := &api.Change{Kind: api.Change_MODIFIED, Path: strings.ToValidUTF8(path.Join("/", name), "\uFFFD")}
@@ -74,6 +83,21 @@ func (j *Janitor) diff(ctx context.Context, req *api.DiffRequest, send func(*api
 		return err
 	}
 	return flush()
+}
+
+// diffReader returns the one that all diffs share, so that those that wait for their callers hold no cache.
+func (j *Janitor) diffReader() (snapshot.Reader, error) {
+	shared := j.memory.forDiffs
+	shared.Lock()
+	defer shared.Unlock()
+	if shared.reader == nil {
+		reader, err := j.chunks()
+		if err != nil {
+			return nil, err
+		}
+		shared.reader = reader
+	}
+	return shared.reader, nil
 }
 
 // modified ignores what changes by merely reading a file, or working in a directory.

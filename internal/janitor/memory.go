@@ -4,8 +4,10 @@ import (
 	"context"
 	"maps"
 	"runtime/debug"
+	"sync"
 
 	"github.com/forkyard/forkyard/internal/store/pack"
+	"github.com/forkyard/forkyard/internal/store/snapshot"
 )
 
 // A store may have any number of chunks, and any number of callers may ask for work on all of them. So each job is sized by the
@@ -17,6 +19,12 @@ type memory struct {
 	cacheBytes, packBytes int64
 	// A turn at checking is for a call, which waits for the turns at checkingPart of this janitor and others.
 	checking, checkingPart, diffing turns
+	forDiffs                        *sharedReader
+}
+
+type sharedReader struct {
+	sync.Mutex
+	reader snapshot.Reader
 }
 
 const (
@@ -33,7 +41,7 @@ func newMemory() memory {
 	return memory{
 		chunks: int(heap / 6 / chunkBytes), hashes: int(heap / 16 / hashBytes),
 		cacheBytes: min(heap/16, mostCached), packBytes: max(heap/8, pack.LargeSize),
-		checking: make(turns, 1), checkingPart: make(turns, 1), diffing: make(turns, diffsAtOnce),
+		checking: make(turns, 1), checkingPart: make(turns, 1), diffing: make(turns, diffsAtOnce), forDiffs: new(sharedReader),
 	}
 }
 

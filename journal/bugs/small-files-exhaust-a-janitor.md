@@ -11,6 +11,8 @@
 - Compaction halves a window whose chunks do not fit.
 - Checks take turns, and so do all but four diffs. A check keeps only the id, line and root of each sandbox.
 
+At first a diff kept its turn while it waited for its caller, so four that were not read blocked all others (XPL-4, found by the check of be7f63f2). Diffs now share one cache, and leave their turns to send (`TestUnreadDiffsHoldUpNoOther`).
+
 **Cost.** A pack whose chunks fall in several rounds of a check is read in each. Duplicates are found only within the smaller window.
 With 2 GiB, `fsck` counts live bytes exactly up to three million chunks. Beyond that it estimates them from an even sample of at least half as many.
 

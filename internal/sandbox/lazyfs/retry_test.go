@@ -21,9 +21,14 @@ import (
 type delayedStore struct {
 	blob.Store
 	before func() error
+	// answersOthers spares the names that the store lacks, for which a probe asks.
+	answersOthers bool
 }
 
 func (s delayedStore) Get(ctx context.Context, name string, off, n int64) ([]byte, error) {
+	if _, err := s.Store.Get(ctx, name, off, n); err != nil && s.answersOthers {
+		return nil, err
+	}
 	if err := s.before(); err != nil {
 		return nil, err
 	}
@@ -66,6 +71,12 @@ func TestOnlyALastingFailureEndsAReader(t *testing.T) {
 			}
 			return nil
 		}, false},
+		"refused packs": {func(began time.Time, _ chan bool) error {
+			if time.Since(began) < outage {
+				return errors.New("denied")
+			}
+			return nil
+		}, true},
 		"a broken disk": {func(began time.Time, _ chan bool) error {
 			if time.Since(began) < outage {
 				return syscall.EIO
@@ -76,7 +87,7 @@ func TestOnlyALastingFailureEndsAReader(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			bubble.Test(t, func(t *testing.T) {
 				began, link := time.Now(), make(chan bool, 1)
-				chunks, err := cache.New(cache.Config{Store: delayedStore{store, func() error { return test.before(began, link) }}})
+				chunks, err := cache.New(cache.Config{Store: delayedStore{store, func() error { return test.before(began, link) }, name == "refused packs"}})
 				if err != nil {
 					t.Fatal(err)
 				}

@@ -218,10 +218,11 @@ func (c *Cache) requestKept(ctx context.Context, method, url string, s span) (da
 	ctx, cancel := context.WithTimeout(ctx, c.peers.patience)
 	defer cancel()
 	req, err := http.NewRequestWithContext(ctx, method, fmt.Sprintf("%s%s?pack=%s&from=%d&to=%d&kept", url, PeerPath, s.pack.FileName(), s.from, s.to), nil)
-	if err != nil {
+	client := c.peers.httpClient() // the last peer may have gone since the read began
+	if err != nil || client == nil {
 		return nil, false
 	}
-	res, err := c.peers.httpClient().Do(req)
+	res, err := client.Do(req)
 	if err != nil {
 		return nil, false
 	}

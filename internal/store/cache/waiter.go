@@ -27,7 +27,7 @@ func asOutage(err error) error {
 type Waiter struct {
 	// Cache is what it reads through. If that is nil, the store counts as silent.
 	Cache *Cache
-	// Impatient is for one that can fail and lose nothing by it, as a call can. To any other, an outage of the store is no failure.
+	// Impatient is for one that can fail and lose nothing by it, as a call can. To any other, an outage of the whole store is no failure.
 	Impatient bool
 	// began is when its first try ended, and failingSince when a fetch first failed.
 	began, failingSince time.Time
@@ -42,8 +42,16 @@ func (w *Waiter) Failed(err error) time.Duration {
 	}
 	queued := errors.Is(err, context.DeadlineExceeded) && !silent && w.Cache != nil
 	if _, outage := errors.AsType[storeOutage](err); (outage || queued) && !w.Impatient {
-		w.failingSince = time.Time{}
-		return 0
+		if queued && w.failingSince.IsZero() {
+			return 0
+		}
+		// A pack that fails while the store answers for other names is in no outage. Tries may be a while apart, and each has the store probed.
+		if w.Cache == nil || w.Cache.Unanswered() > 3*blob.ProbeTimeout {
+			w.failingSince = now
+		}
+		if queued {
+			return 0
+		}
 	}
 	if queued {
 		return min(now.Sub(w.began), w.Cache.storeReads.sinceAnswer())
