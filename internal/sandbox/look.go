@@ -51,7 +51,6 @@ func (w *threadWatch) look(r *run, now time.Time, elapsed time.Duration) stall.L
 	threads := make(map[int]seenThread, len(w.threads))
 	var ran time.Duration
 	var resting []int
-	var queued int
 	cores, ids := coreUse{}, r.jail.Cgroup().ThreadIDs()
 	changed := len(ids) != len(w.threads) || slices.ContainsFunc(ids, func(id int) bool { return w.threads[id].since.IsZero() })
 	for _, id := range ids {
@@ -66,9 +65,6 @@ func (w *threadWatch) look(r *run, now time.Time, elapsed time.Duration) stall.L
 		}
 		ran += max(t.ran-was.ran, 0)
 		cores.add(id, max(t.ran-was.ran, 0), delayed, t.queued)
-		if t.queued {
-			queued++
-		}
 		look.Threads[t.wait]++
 		if t.wait.OnHost() {
 			look.Answers += max(t.runs-was.runs, 0)
@@ -78,7 +74,7 @@ func (w *threadWatch) look(r *run, now time.Time, elapsed time.Duration) stall.L
 	r.processes.NoteAsleep(resting, func(id int) bool { _, ok := threads[id]; return ok }, now)
 	// Processes that began and ended between two looks have left only their CPU time.
 	unseen := max(look.Used-ran, 0)
-	uncounted := w.uncounted(look, queued, cores.delayedByOthers(elapsed, unseen, 0))
+	uncounted := w.uncounted(look, cores.wanted(), cores.delayedByOthers(elapsed, unseen, 0))
 	if !changed && unseen <= look.Used/2 { // the kernel's counts will do
 		uncounted = 0
 	}
@@ -113,6 +109,14 @@ func (c coreUse) add(thread int, ran, delayed time.Duration, runnable bool) {
 		}
 		c[allowed] = use
 	}
+}
+
+// wanted counts the threads that are in a queue, up to the cores that they may run on. Any more wait for each other.
+func (c coreUse) wanted() (cores int) {
+	for allowed, use := range c {
+		cores += min(use.runnable, allowed.Count())
+	}
+	return cores
 }
 
 // delayedByOthers leaves out the waits for cores that the sandbox itself had, as when it pins two threads to one.

@@ -21,6 +21,9 @@ These are single runs on a busy machine.
 **Wrong guesses.** We expected the rest to be waits for the daemon at each `exec`, but a log of all looks had only 13 of 603 in those. Nor was it threads that end during a look.
 Reading sleepers again only after a look that had seen a change gained nothing, as a starved child is the same for several looks.
 
+**A bug that the first form caused** (XHO-2, found by a check of that commit). Short programs that a sandbox had pinned to one core waited for each other, and that was charged to its unpinned shell: 30% of its time, on an idle host.
+Threads now count only up to the cores that they may run on, and each set of cores is charged no more than its own threads did not run. `TestPinnedProgramsExcuseNoOtherThread` has that case.
+
 **Cost.** Sampling excuses a script on idle cores up to 2% of its time. When a thread has come or gone, a look reads the status of sleeping threads too.
 
 **Tests.** `TestShortProgramsAreExcusedTheirWaitsForCores` in `internal/sandbox`. Without the fix it fails only where its neighbours leave it under about a fifth of a core. `TestAProgramThatHasItsCoreIsExcusedLittle` bounds the error.
