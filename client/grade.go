@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"log/slog"
-	"strings"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -26,7 +25,6 @@ type Grading struct {
 //
 // After api.Interrupted or api.SandboxLost it tries again in another fork, and returns that error once it has made all its
 // attempts. AcceptInterrupted does not apply. Any other outcome is final.
-// A snapshot that holds an outside connection is Interrupted at once, as every fork would find that reset.
 func (s *Snapshot) Grade(ctx context.Context, req *api.ExecRequest, how Grading) (result *Result, err error) {
 	switch {
 	case how.Attempts < 0:
@@ -35,9 +33,6 @@ func (s *Snapshot) Grade(ctx context.Context, req *api.ExecRequest, how Grading)
 		return nil, api.Errorf(api.Invalid, "a grade takes no key and no target, as each attempt needs a new fork")
 	case req.Background || req.KeepStdin:
 		return nil, api.Errorf(api.Invalid, "a grader runs in the foreground, and all its input is in the request")
-	}
-	if err := s.checkConnections(ctx); err != nil {
-		return nil, err
 	}
 	req = proto.CloneOf(req)
 	if !hasBound(req) {
@@ -51,17 +46,6 @@ func (s *Snapshot) Grade(ctx context.Context, req *api.ExecRequest, how Grading)
 		}
 	}
 	return result, err
-}
-
-func (s *Snapshot) checkConnections(ctx context.Context) (err error) {
-	info := s.Info
-	if info == nil {
-		info, err = s.Get(ctx)
-	}
-	if outside := info.GetOutsideConnections(); len(outside) > 0 {
-		return api.Errorf(api.Interrupted, "snapshot %s cannot be graded: every fork finds its connections to %s reset", s.ID, strings.Join(outside, ", "))
-	}
-	return err
 }
 
 func (s *Snapshot) gradeOnce(ctx context.Context, req *api.ExecRequest, options Options) (*Result, error) {

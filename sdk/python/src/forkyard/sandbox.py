@@ -20,7 +20,7 @@ from ._recovery import QUEUE, OpenCall, Recovery
 from ._transport import new_key, warn_if_untried
 from ._wire import Message, decode, duration, paths, present
 from .command import AsyncCommand, OnText
-from .errors import Interrupted, Invalid, NotFound, SandboxLost, Unavailable
+from .errors import Invalid, NotFound, SandboxLost, Unavailable
 from .grafts import Grafts, digests_of, encode_grafts
 from .ports import AsyncForward
 from .services import Services, encode_services
@@ -613,8 +613,8 @@ class AsyncSnapshot(Uncopied):
     def __init__(self, client: AsyncClient, id: str, digest: str = "") -> None:
         self.id = id
         self._digest = digest  # for one with a key, which can give its id out again
-        #: Its outside connections, once they are known.
-        self._outside: list[str] | None = None
+        #: Its outside connections, if this handle has taken it.
+        self._outside: list[str] = []
         self._client = client
         self._transport = client._transport
 
@@ -704,7 +704,6 @@ class AsyncSnapshot(Uncopied):
 
         After Interrupted or SandboxLost it tries again in another fork, and raises that once it has made `attempts`.
         By default an attempt may lose a second, or a tenth of its time if that is more.
-        So does a snapshot that holds an outside connection, as every fork would find that reset.
         A source in `files` or `mounts` may also be a sandbox. It is snapshotted once, and that is deleted at the end.
         The other arguments are those of `fork` and `AsyncSandbox.exec`.
         """
@@ -715,11 +714,6 @@ class AsyncSnapshot(Uncopied):
             raise Invalid("a grade needs a bound on lost time; leave max_lost out for the usual one")
         if not isinstance(stdin, str | bytes):
             raise Invalid("a grader's stdin is text or bytes, as each attempt reads all of it")
-        if self._outside is None:
-            self._outside = (await self.info()).outside_connections
-        if outside := ", ".join(self._outside):
-            why = f"every fork finds its connections to {outside} reset"
-            raise Interrupted(f"snapshot {self.id} cannot be graded: {why}")
 
         async def run(grader: AsyncSandbox) -> Result:
             return await grader.exec(command, max_lost=max_lost, stdin=stdin, container=container, **setting)
