@@ -7,7 +7,7 @@ import (
 )
 
 // Release is the newest entry of CHANGELOG.md, and the version of the Python package too.
-const Release = "0.3.0"
+const Release = "0.4.0"
 
 // String returns Release and the commit that it was built from, such as 0.1.0+1a2b3c4d5e6f, or Release alone if that is unknown.
 var String = sync.OnceValue(func() string {

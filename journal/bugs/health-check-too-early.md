@@ -12,9 +12,10 @@ Level 5 stores the five settings, and a file's are laid over the image's one by 
 
 `Up` is repeated in each trial's fork, where it must not wait again. So a host says how long each container's command has run, by the sandbox's own clock, and the first check is due at that age.
 
-At first the wait made no call that counts as use, so a sandbox with a short `ttl` expired inside its own `create`. A check of this fix found that (XCL-4).
+At first a sandbox with a short `ttl` expired inside its own `create`. A check of this fix found that (XCL-4). Our first cure made a call to a file while it waited, on the wrong guess that
+use renews a time to live, and its test failed. `Up` now renews the time to live while it waits for a check. It does not while it waits for a job to complete, since that wait has no limit.
 
 **Cost.** A create waits as long as Docker would, which is 30 s for a check that sets no interval. The providers pay that once for a task.
 Where the interval was not stored, it is taken to be 30 s, or the check's whole patience if that is less.
 
-**Tests.** `test_health_times.py`: seven of its eight cases fail on 8c5bf625, and the eighth guards the repeated `Up`. The drawn test of calls gives its check an interval of 1 s, to keep its length.
+**Tests.** `test_health_times.py`: seven of its cases fail on 8c5bf625, and the others guard the repeated `Up` and the time to live. The drawn test of calls gives its check an interval of 1 s, to keep its length.

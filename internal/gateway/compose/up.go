@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/time/rate"
 	"google.golang.org/protobuf/types/known/durationpb"
 
 	"github.com/forkyard/forkyard/api"
@@ -21,9 +22,12 @@ const keptOutput = 500
 
 // A starting is one call of Up.
 type starting struct {
-	box *client.Sandbox
+	yard *client.Client
+	box  *client.Sandbox
 	// reached has a channel for each container and condition, which is closed once that is met.
 	reached map[step]chan struct{}
+	// renewals spaces the calls of renew. With no interval, there is only one.
+	renewals rate.Sometimes
 }
 
 type step struct {
@@ -33,11 +37,12 @@ type step struct {
 
 // Up is Compose.Up, without its signs of life.
 func (s *Service) Up(ctx context.Context, req *api.UpRequest) error {
-	u := &starting{box: s.yard.SandboxAt(req.Target.Sandbox, req.Target.Generation), reached: map[step]chan struct{}{}}
+	u := &starting{yard: s.yard, box: s.yard.SandboxAt(req.Target.Sandbox, req.Target.Generation), reached: map[step]chan struct{}{}}
 	info, err := u.box.Get(ctx)
 	if err != nil {
 		return err
 	}
+	u.renewals.Interval = info.Ttl.AsDuration() / 3
 	containers := info.Spec.GetContainers()
 	mustComplete := map[string]bool{}
 	for _, c := range containers {
@@ -182,10 +187,7 @@ func (u *starting) awaitHealth(ctx context.Context, c *api.Container, mayComplet
 			if err := sleep(ctx, pause); err != nil {
 				return err
 			}
-			// Unlike a look at the containers, a call to a file keeps the sandbox from expiring.
-			if _, err := u.box.In(c.Name).Stat(ctx, "/"); err != nil && api.KindOf(err) != api.Invalid { // the container may have ended
-				return err
-			}
+			u.renewals.Do(func() { u.renew(ctx) })
 			given, failed = given+pause, false
 			continue
 		}
@@ -201,6 +203,14 @@ func (u *starting) awaitHealth(ctx context.Context, c *api.Container, mayComplet
 		}
 		given += max(time.Duration(result.Exit.GetTiming().GetRunUs())*time.Microsecond-result.Exit.GetStalled().Excused(), 0)
 		due = given + max(c.Startup.HealthInterval(age+given), pauseAfter(0))
+	}
+}
+
+// renew keeps the wait for a health check from using up the sandbox's time to live, which its creator cannot renew yet.
+// A failure is left to the next renewal, as the start's own calls report a sandbox that is gone.
+func (u *starting) renew(ctx context.Context) {
+	if info, err := u.box.Get(ctx); err == nil && info.Ttl != nil {
+		_, _ = client.Call(ctx, u.yard, u.yard.Yard.Update, &api.UpdateRequest{Target: u.box.Target(), Ttl: info.Ttl})
 	}
 }
 
