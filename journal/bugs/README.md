@@ -285,6 +285,7 @@ One file for each: its ids, how it showed, its cause, its fix, its test and its 
 - [Threads in large inherited directories killed lazyfs](large-directories.md)
 - [A few large sandboxes get their small neighbours interrupted](large-sandboxes-interrupt-small-ones.md)
 - [The last packet of a pipe came back as plain bytes](last-packet-of-a-pipe.md)
+- [A read that outlasted its host's last peer crashed lazyfs](last-peer-crashes-lazyfs.md)
 - [A store that answered after 65 s was never heard](late-answers-never-heard.md)
 - [On a crowded machine a sandbox was lost for its copies, and a stop timed out](late-on-a-crowded-machine.md)
 - [Output that went through `tee` was cut off at random](late-output.md)
@@ -451,6 +452,7 @@ One file for each: its ids, how it showed, its cause, its fix, its test and its 
 - [A long command's result was thrown away as it ended](result-forgotten.md)
 - [A command that its host had killed could be scored](result-outlives-a-loss.md)
 - [Waiting commands kept a resume from being sent](resume-without-connection.md)
+- [Sandboxes that calls resume from a busy store are marked as harmed](resumes-by-calls-mark-jobs.md)
 - [Resumes gave a wrong answer about salvaged files](resumes-that-hide-a-loss.md)
 - [`lost_calls` lists a retried call that was saved](retried-call-listed-as-lost.md)
 - [Hosts' retries kept a busy store saturated](retries-saturate-a-busy-store.md)
@@ -569,6 +571,7 @@ One file for each: its ids, how it showed, its cause, its fix, its test and its 
 - [A thaw could miss a thread, and nobody was told](thaw-misses-a-thread.md)
 - [The first capture crashed a thread that waited next to a call site](thread-blocked-in-site.md)
 - [A restore counts a timeout from its thread's last wake-up](timeout-from-last-wake.md)
+- [A started command's timeout runs on while a `still_between_calls` sandbox is parked](timeout-runs-in-a-still-park.md)
 - [A command that waited for a harmed job ended as E2B's own timeout](timeouts-of-harmed-commands.md)
 - [A stopped timer was started by a restore, and two other kinds of timer lost the sandbox](timers.md)
 - [Times and attributes change at a fork](times-and-attributes.md)
