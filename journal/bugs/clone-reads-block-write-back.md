@@ -13,6 +13,9 @@ They then reclaim only their own pages. cgroup v2 makes nobody wait so, and its 
 That alone kept the host, but the kernel then killed a neighbour at the sandboxes' limit, which the four writers had filled with dirty pages. So for the same time a disk with clones may have only 16 MiB dirty before its writers wait (`disk/dirty.go`),
 and on v1 the sandboxes' hard limit is doubled, for the pages that are dirty already. The guard that freezes sandboxes at the ceiling counts no page cache, and goes on as before.
 
+A loop device keeps that limit when its daemon dies, and the first form of this fix left it for the next user (XDI-1, found by the check of b763370d). Each new layer now looks for it and drops it,
+in three system calls (`TestADeviceKeepsNoLimitThatADeadDaemonLeft`).
+
 **Cost.** For that time the host's processes and its sandboxes may together hold more page cache than `--memory`, and sandboxes with clones write more slowly.
 
 **What is left.** All of it is on cgroup v1.

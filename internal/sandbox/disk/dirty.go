@@ -1,10 +1,11 @@
 package disk
 
 import (
-	"fmt"
 	"os"
 	"strconv"
 	"sync"
+
+	"golang.org/x/sys/unix"
 )
 
 // mostStuckDirty is how much a disk may have dirty while its write-back may be waiting for lazyfs.
@@ -49,16 +50,29 @@ func (l *dirtyLimits) turn(on bool) {
 	}
 }
 
-// limitDirty fails only where /sys is read-only, of which newUpper has warned.
-func (u *upper) limitDirty(on bool) {
-	set := func(knob string, value int) {
-		_ = os.WriteFile(fmt.Sprintf("/sys/block/%s/bdi/%s", u.device, knob), []byte(strconv.Itoa(value)), 0)
+// dropLeftLimit is for a device that has just become ours. Its last user may have died while it was limited.
+func (u *upper) dropLeftLimit() {
+	fd, err := unix.Open(u.dirtyKnob("strict_limit"), unix.O_RDONLY|unix.O_CLOEXEC, 0)
+	if err != nil { // then nobody has set it
+		return
 	}
+	defer closeFD(fd)
+	var strict [1]byte
+	if _, err := unix.Read(fd, strict[:]); err == nil && strict[0] == '1' {
+		u.limitDirty(false)
+	}
+}
+
+func (u *upper) dirtyKnob(name string) string { return "/sys/block/" + u.device + "/bdi/" + name }
+
+// limitDirty fails only where /sys is read-only, of which newUpper has warned. The limit is strict whenever it is low.
+func (u *upper) limitDirty(on bool) {
+	set := func(knob string, value int) { _ = os.WriteFile(u.dirtyKnob(knob), []byte(strconv.Itoa(value)), 0) }
 	if on {
-		set("max_bytes", mostStuckDirty)
 		set("strict_limit", 1)
+		set("max_bytes", mostStuckDirty)
 	} else {
-		set("strict_limit", 0)
 		set("max_ratio", 100)
+		set("strict_limit", 0)
 	}
 }

@@ -67,3 +67,27 @@ func (d *Disk) CloneAs(ctx context.Context, name, original string, data snapshot
 	defer file.Close()
 	return d.clone(ctx, d.upper, name, int(file.Fd()), data, func() (int, error) { return unix.Open(original, unix.O_PATH|unix.O_CLOEXEC, 0) })
 }
+
+// AfterALimitedDevice leaves a device with a limit on dirty pages, as a daemon that dies does. It returns the limit of the
+// next layer's device, which is that one unless somebody else has taken it.
+func (d *Disk) AfterALimitedDevice() (strictLimit []byte, err error) {
+	left, err := d.pool.newUpper(d.upper.template)
+	if err != nil {
+		return nil, err
+	}
+	for len(leftLoops) > 0 {
+		<-leftLoops
+	}
+	left.limitDirty(true)
+	defer left.limitDirty(false)
+	if err := left.close(); err != nil {
+		return nil, err
+	}
+	time.Sleep(200 * time.Millisecond) // the kernel detaches it in the background
+	next, err := d.pool.newUpper(d.upper.template)
+	if err != nil {
+		return nil, err
+	}
+	defer next.close()
+	return os.ReadFile("/sys/block/" + next.device + "/bdi/strict_limit")
+}
