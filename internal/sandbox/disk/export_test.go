@@ -2,7 +2,9 @@ package disk
 
 import (
 	"context"
+	"errors"
 	"os"
+	"strconv"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -68,26 +70,32 @@ func (d *Disk) CloneAs(ctx context.Context, name, original string, data snapshot
 	return d.clone(ctx, d.upper, name, int(file.Fd()), data, func() (int, error) { return unix.Open(original, unix.O_PATH|unix.O_CLOEXEC, 0) })
 }
 
-// AfterALimitedDevice leaves a device with a limit on dirty pages, as a daemon that dies does. It returns the limit of the
-// next layer's device, which is that one unless somebody else has taken it.
+// AfterALimitedDevice offers the pool a new device with a limit on dirty pages, as a daemon that dies leaves one. It returns the
+// limit of the next layer's device. Others take the lowest that is free, so this one has a high number.
 func (d *Disk) AfterALimitedDevice() (strictLimit []byte, err error) {
-	left, err := d.pool.newUpper(d.upper.template)
+	control, err := unix.Open("/dev/loop-control", unix.O_RDWR|unix.O_CLOEXEC, 0)
 	if err != nil {
 		return nil, err
 	}
+	defer closeFD(control)
+	number := 1<<15 + os.Getpid()%(1<<14)
+	if err := unix.IoctlSetInt(control, unix.LOOP_CTL_ADD, number); err != nil && !errors.Is(err, unix.EEXIST) {
+		return nil, err
+	}
+	left := &upper{device: "loop" + strconv.Itoa(number)}
+	defer func() {
+		left.limitDirty(false)
+		_ = unix.IoctlSetInt(control, unix.LOOP_CTL_REMOVE, number) // or else it is one more free device
+	}()
+	left.limitDirty(true)
 	for len(leftLoops) > 0 {
 		<-leftLoops
 	}
-	left.limitDirty(true)
-	defer left.limitDirty(false)
-	if err := left.close(); err != nil {
-		return nil, err
-	}
-	time.Sleep(200 * time.Millisecond) // the kernel detaches it in the background
+	leftLoops <- left.device
 	next, err := d.pool.newUpper(d.upper.template)
 	if err != nil {
 		return nil, err
 	}
-	defer next.close()
-	return os.ReadFile("/sys/block/" + next.device + "/bdi/strict_limit")
+	strictLimit, err = os.ReadFile(next.dirtyKnob("strict_limit"))
+	return strictLimit, errors.Join(err, next.close())
 }
