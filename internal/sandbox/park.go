@@ -110,11 +110,7 @@ func (p *parking) park(ctx context.Context, atLeast time.Duration) (bool, error)
 	take := p.takePark(r, atLeast > 0, confirm)
 	if _, err := s.captures.captureStaying(ctx, s.Resources.PrivateBytes()+s.OffloadedBytes(), take); err != nil || !s.Parked() {
 		s.commands.StartPipes() // a capture that was refused has not
-		stopped, calledOff := p.stopped, ctx.Err() != nil
-		if atLeast == 0 { // some threads of a busy sandbox may have stood still for long, while it waited for another
-			stopped = time.Since(began)
-		}
-		if !still && (calledOff || atLeast > 0 && err == nil) && stopped-due > stall.Tolerated {
+		if calledOff := !still && (ctx.Err() != nil || atLeast > 0 && err == nil); calledOff && p.stopped-due > stall.Tolerated {
 			s.commands.Harm("a timer of its own fell due during a slow park, which was called off")
 		}
 		return false, err

@@ -18,3 +18,5 @@ and refuse forks, for two minutes. That wait now counts only while commands want
 **What we did not do.** A reservation that shrinks to what the command has used fails a suite with a long serial build, at every attempt. One that is held through any sleep would grade one sleeper at a time on a small host.
 
 **Tests.** `TestGradersDoNotInterruptEachOther` and `TestGradersThatSleepFirstAreScoredInTheEnd`. `TestGradersThatOnlySleepKeepNobodyWaiting` and `TestALargeGraderIsNotPassedForEver` guard the fix.
+
+**What is left of J-9.** Endless graders keep their reservations, even if they use only one core each. `TestEndlessGradersKeepNoOtherFromIdleCores` is marked as expected to fail.

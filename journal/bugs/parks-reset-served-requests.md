@@ -10,4 +10,4 @@
 
 **What is left.** A request through a port does not queue for the memory that it will need, as a command does. The whole cure is to keep the daemon's end of a connection across a park.
 
-**Tests.** `testdata/scripts/connected`, in `TestScripts`.
+**Tests.** `testdata/scripts/connected`, in `TestScripts`. `TestAFullHostResetsNoRequestThatIsBeingServed` shows what is left, and is marked as expected to fail.

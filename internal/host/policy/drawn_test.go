@@ -60,12 +60,16 @@ func forEachDraw(t *testing.T, test func(*testing.T, *drawnHost)) {
 	for seed := range *draws {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
-			d := &drawnHost{Rand: rand.New(rand.NewPCG(seed, 1)), policy: New(Defaults()), byTicket: map[Ticket]*job{}}
-			d.host = idleHost(2048 * mib << d.IntN(3))
-			d.host.Cores = 1 << d.IntN(4)
-			test(t, d)
+			test(t, newDrawnHost(seed))
 		})
 	}
+}
+
+func newDrawnHost(seed uint64) *drawnHost {
+	d := &drawnHost{Rand: rand.New(rand.NewPCG(seed, 1)), policy: New(Defaults()), byTicket: map[Ticket]*job{}}
+	d.host = idleHost(2048 * mib << d.IntN(3))
+	d.host.Cores = 1 << d.IntN(4)
+	return d
 }
 
 func (d *drawnHost) upTo(most time.Duration) time.Duration {
@@ -351,7 +355,8 @@ func TestGradersThatHangAsleepKeepNobodyWaiting(t *testing.T) {
 
 func TestOnlyGradersThatUseTheCoresMakeAHostRefuseGroups(t *testing.T) {
 	for threads, refused := range map[float64]bool{1: false, 2: true} {
-		d := &drawnHost{Rand: rand.New(rand.NewPCG(1, 1)), policy: New(Defaults()), host: idleHost(4096 * mib), byTicket: map[Ticket]*job{}}
+		d := newDrawnHost(1)
+		d.host.Cores = 4
 		d.run(10*time.Second, d.add(8, 0, Request{Bounded: true, CPUs: 2}, stage{length: never, threads: threads}))
 		if ticket, granted := d.policy.Ask(d.host.Now, Request{Kind: Group, Count: 2}); slices.Contains(granted, ticket) == refused {
 			t.Errorf("beside graders with %v threads, a new group waits for %q", threads, d.policy.Why(ticket))

@@ -150,7 +150,7 @@ func (s *script) sandbox(t *testing.T, args []datadriven.CmdArg) {
 	idle, refused, weight, parked := s.host.Now-b.LastCall, int(b.RefusedForks), int(b.Weight), b.Parked
 	scan(t, args[1:], map[string]any{
 		"private": &b.Private, "written": &b.Offloadable, "cached": &b.Cached, "files": &b.Files, "local": &b.Local, "taken": &b.Taken, "dirty": &b.Dirty,
-		"in-call": &b.InCall, "connected": &b.Connected, "hindered": &b.Hindered, "parked": &b.Parked, "sparse": &b.WantsCompaction, "idle": &idle,
+		"in-call": &b.InCall, "stopped": &b.Stopped, "connected": &b.Connected, "hindered": &b.Hindered, "parked": &b.Parked, "sparse": &b.WantsCompaction, "idle": &idle,
 		"cpu": &b.CPU, "weight": &weight, "refused-forks": &refused, "many-threads": &b.ManyThreads,
 		"commands": &b.Commands, "demand": &b.Demand,
 	})
