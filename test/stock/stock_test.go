@@ -237,19 +237,28 @@ func TestAKillByTheMachineIsALoss(t *testing.T) {
 
 // A limit above the host is lowered, as a pod's might be. Each sandbox is far below its own.
 func TestAKillAtAnOuterLimitIsALoss(t *testing.T) {
-	// The neighbour is a fork. As one of the server's family, its command would wait for the server to be parked, and nobody be killed.
-	server := create(t, nil)
-	saved, err := server.Snapshot(patiently(t))
-	check(t, err)
-	forks, err := saved.Fork(patiently(t), 1, client.Options{Labels: map[string]string{"test": t.Name()}, Queue: patience})
-	check(t, err)
-	neighbour := forks[0]
+	t.Run("relative", func(t *testing.T) { // the host may foresee its growth and park the server first, so that nobody is killed
+		passOuterLimit(t, create(t, nil), create(t, nil))
+	})
+	t.Run("fork", func(t *testing.T) {
+		server := create(t, nil)
+		saved, err := server.Snapshot(patiently(t))
+		check(t, err)
+		forks, err := saved.Fork(patiently(t), 1, client.Options{Labels: map[string]string{"test": t.Name()}, Queue: patience})
+		check(t, err)
+		if passOuterLimit(t, server, forks[0]) == 0 {
+			t.Error("no sandbox was lost")
+		}
+	})
+}
+
+// passOuterLimit checks that each sandbox is whole or explicitly lost afterwards.
+func passOuterLimit(t *testing.T, server, neighbour *client.Sandbox) (lost int) {
 	sh(t, server, hold(600))
 	onGuest(t, "systemctl set-property --runtime forkyard-host MemoryMax=1100M")
 	defer onGuest(t, "systemctl set-property --runtime forkyard-host MemoryMax=infinity")
 	_, _ = neighbour.Run(patiently(t), hold(520)) // judged below
 
-	lost := 0
 	for _, box := range []*client.Sandbox{server, neighbour} {
 		res, err := box.Run(patiently(t), stillHolds)
 		switch {
@@ -262,9 +271,7 @@ func TestAKillAtAnOuterLimitIsALoss(t *testing.T) {
 			t.Errorf("got %+v and %v", res, err)
 		}
 	}
-	if lost == 0 {
-		t.Error("no sandbox was lost")
-	}
+	return lost
 }
 
 func TestRemoval(t *testing.T) {

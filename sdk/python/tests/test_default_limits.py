@@ -75,6 +75,7 @@ IDLE_FILTER = 'exec > >(all=$(cat); sleep 1h; echo -n "$all"); echo written'
 
 @pytest.mark.filterwarnings("ignore:.*cut short")
 @pytest.mark.parametrize("grading", [False, True])
+@pytest.mark.parametrize("trial", [None, 256], indirect=True)
 async def test_a_leftover_with_a_pipe_as_its_input_voids_no_trial(trial, grading):
     """CL-3 and CON-6."""
     result = await trial.exec("true | sleep 1h & echo wrong; exit 1", grading=grading)

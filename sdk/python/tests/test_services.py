@@ -248,7 +248,7 @@ def test_a_stream_that_is_held_back_is_kept_alive(yard, model):
     command = box.start("curl -sSN -o /got http://model/events && cat /got")
 
     def stream_until_heard(call, beats):
-        while box.exec(f"[ $(grep -c ^$ /got) -ge {beats} ]").exit_code:
+        while box.exec(f"[ $(grep -c ^$ /got) -ge {2 * beats} ]").exit_code:
             call.chunk(b"x")
 
     stream_until_heard(model.next(), 2)
@@ -257,7 +257,7 @@ def test_a_stream_that_is_held_back_is_kept_alive(yard, model):
     again = model.next()
     stream_until_heard(again, 5)
     again.rest.put(b"answer")
-    assert re.fullmatch(r"\n+8000 x*answer", command.wait().stdout)
+    assert re.fullmatch(r"(\n\n)+8000 x*answer", command.wait().stdout)
 
 
 ECHOES = """
