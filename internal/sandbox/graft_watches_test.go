@@ -12,7 +12,7 @@ import (
 
 // watcher writes a line for each event on the paths that it is given, and ends once it has heard of /end.
 const watcher = `import ctypes, os, struct, sys
-libc, kinds = ctypes.CDLL(None), {2: "modify", 4: "attrib", 8: "close", 0x80: "moved", 0x100: "create", 0x200: "delete", 0x400: "gone", 0x4000: "overflow", 0x8000: "ignored"}
+libc, kinds = ctypes.CDLL(None), {2: "modify", 4: "attrib", 8: "close", 0x40: "left", 0x80: "moved", 0x100: "create", 0x200: "delete", 0x400: "gone", 0x4000: "overflow", 0x8000: "ignored"}
 queue, paths = libc.inotify_init(), {-1: ""}
 for path, _, mask in (arg.partition("=") for arg in sys.argv[1:] + ["/end=4"]):
     paths[libc.inotify_add_watch(queue, path.encode(), ctypes.c_uint(int(mask or "fce", 16)))] = path
@@ -59,6 +59,7 @@ func TestWatchersHearOfGraftedFiles(t *testing.T) {
 		"New":      {"/repo", "mkdir more; touch more/file", "/repo create/ more"},
 		"Removed":  {"/repo /repo/dir", "rm -r dir", "/repo/dir delete file,/repo/dir gone,/repo/dir ignored,/repo delete/ dir"},
 		"Moves":    {"/repo=80", "touch new", "/repo moved new"},
+		"TwoMoves": {"/repo=c0", "rm -r dir; touch a", "/repo left/ dir,/repo moved a"},
 		"Once":     {"/repo=80000100", "touch a b", "/repo create b,/repo ignored"},
 	} {
 		t.Run(name, func(t *testing.T) {

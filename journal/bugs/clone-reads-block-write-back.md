@@ -14,7 +14,7 @@ That alone kept the host, but the kernel then killed a neighbour at the sandboxe
 and on v1 the sandboxes' hard limit is doubled, for the pages that are dirty already. The guard that freezes sandboxes at the ceiling counts no page cache, and goes on as before.
 
 A loop device keeps that limit when its daemon dies, and the first form of this fix left it for the next user (XDI-1, found by the check of b763370d). Each new layer now looks for it and drops it,
-in three system calls (`TestADeviceKeepsNoLimitThatADeadDaemonLeft`).
+in three system calls (`TestADeviceKeepsNoLimitThatADeadDaemonLeft`). So does a salvage. If neither follows, another program that takes the device keeps the limit, which slows its writes and fails none.
 
 **Cost.** For that time the host's processes and its sandboxes may together hold more page cache than `--memory`, and sandboxes with clones write more slowly.
 

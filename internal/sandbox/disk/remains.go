@@ -65,6 +65,7 @@ func (p *Pool) CaptureRemains(
 		return tree, 0, ErrClosed
 	}
 	if r.Image != (images.Address{}) {
+		u.dropLeftLimit() // for whatever uses the device next
 		var client *images.Client
 		if u.served, client, err = images.Dial(r.Image); err != nil {
 			return tree, 0, fmt.Errorf("%w: %w", ErrDamaged, err)

@@ -3,6 +3,7 @@ package fds
 import (
 	"bytes"
 	"maps"
+	"math"
 	"path"
 	"slices"
 
@@ -92,7 +93,8 @@ func (ws *Watchers) tell(w *watcher, name []byte, kinds []uint32) {
 	var events []*Inotify_Event
 	for _, kind := range kinds {
 		if kind&(w.Mask&unix.IN_ALL_EVENTS|unix.IN_IGNORED) != 0 {
-			events = append(events, &Inotify_Event{Watch: w.Number, Mask: kind, Name: name})
+			// No other event has its cookie, or the two would be taken for the halves of one rename.
+			events = append(events, &Inotify_Event{Watch: w.Number, Mask: kind, Name: name, Cookie: math.MaxUint32 - uint32(ws.count+len(events))})
 		}
 	}
 	switch q := w.queue; {
