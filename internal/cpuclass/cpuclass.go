@@ -155,17 +155,21 @@ func Compatible(needs, class string) error {
 	}
 
 	var missing, added []string
-	runs := false // needs that name no feature of a processor are those of files alone
+	var highest string // of the levels that the host lacks
+	runs := false      // needs that name no feature of a processor are those of files alone
 	for index, f := range list() {
 		runs = runs || f.leaf != notCPUID && needed.Bit(index) != 0
 		switch {
 		case needed.Bit(index) > offered.Bit(index) && strings.HasPrefix(f.name, levelPrefix):
-			return &IncompatibleError{"a newer Forkyard, for the formats of level " + strings.TrimPrefix(f.name, levelPrefix)}
+			highest = strings.TrimPrefix(f.name, levelPrefix)
 		case needed.Bit(index) > offered.Bit(index) && f.name != unused:
 			missing = append(missing, f.name)
 		case needed.Bit(index) < offered.Bit(index) && slices.Contains(registerSets, f.name):
 			added = append(added, f.name)
 		}
+	}
+	if highest != "" {
+		return &IncompatibleError{"a newer Forkyard, for the formats of level " + highest}
 	}
 	if new(big.Int).AndNot(needed, offered).BitLen() > len(list()) {
 		return &IncompatibleError{"a newer Forkyard, for features that this version does not know"}
