@@ -96,6 +96,7 @@ One file for each: its ids, how it showed, its cause, its fix, its test and its 
 - [Damaged scratch failed every later save](damaged-scratch.md)
 - [A data set that was imported lost its `dev`](data-set-loses-dev.md)
 - [A host whose disk has died stays live](dead-disk.md)
+- [When a machine of full hosts fails, half of its sandboxes miss the promised 45 s](dead-machine-misses-its-time.md)
 - [Dead TCP sockets came back as something else](dead-tcp-sockets.md)
 - [A pause with a deadline saved a few siblings of every group, and no whole group](deadline-saves-no-whole-group.md)
 - [Default limits were scored through Docker's API, and behind a timeout](default-limits-scored-again.md)
@@ -444,6 +445,7 @@ One file for each: its ids, how it showed, its cause, its fix, its test and its 
 - [After a pause, space that an open file had reserved was gone](reserved-space-is-lost.md)
 - [A capture drops a connection that was reset before it was accepted](reset-before-accept.md)
 - [We reset a command's outside connections, and its failure was scored](reset-connections.md)
+- [A process's resident size counted pages twice while they were read ahead](resident-size-counts-twice.md)
 - [A restore needed more processes than the sandbox had, so one near its limit was lost](restore-at-the-process-limit.md)
 - [A restore could need more room than the sandbox's disk had](restore-needs-more-disk.md)
 - [The documented restore of etcd and an older store never ended](restore-never-ends.md)
@@ -462,6 +464,7 @@ One file for each: its ids, how it showed, its cause, its fix, its test and its 
 - [A rollback to a descendant's snapshot forgot keys](rollback-to-a-descendant.md)
 - [Rollbacks fill etcd, and every host freezes](rollbacks-fill-etcd.md)
 - [Root's write clears a setuid bit](root-clears-setuid.md)
+- [A pack that has rotted under MinIO hangs its reader](rotten-pack-hangs-its-reader.md)
 - [A run left its snapshot of an older sandbox behind](run-leaves-a-snapshot.md)
 - [docker-py's `run` returns a part of the output when a gateway dies](run-returns-a-cut-log.md)
 - [`resume(salvaged=True)` gave older files after its own client's resume by labels](salvage-after-own-resume.md)

@@ -30,7 +30,10 @@ type pagedProcess struct {
 
 	mu     sync.Mutex
 	absent uint64
-	// staleAt keeps a program that reads its size in a loop from taking more than a tenth of a core for each process.
+	// installs is the Space's count from before absent was counted.
+	installs uint64
+	// staleAt keeps a program that reads its size in a loop from taking more than a tenth of a core for each process,
+	// once its pages have stopped arriving.
 	staleAt time.Time
 }
 
@@ -65,8 +68,8 @@ func (s *Sandbox) AbsentPages(pid int) uint64 {
 	}
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if began := time.Now(); began.After(p.staleAt) {
-		p.absent = p.space.Absent(pid)
+	if began, installs := time.Now(), p.space.Installs.Load(); began.After(p.staleAt) || installs != p.installs {
+		p.absent, p.installs = p.space.Absent(pid), installs
 		p.staleAt = time.Now().Add(min(share*time.Since(began), longestStale))
 	}
 	return p.absent

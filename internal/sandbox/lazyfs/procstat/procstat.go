@@ -334,22 +334,23 @@ func (s *server) text(file File, hostPID int, reader fuse.Caller) ([]byte, fuse.
 		}
 		return text, fuse.OK
 	}
-	var absent uint64
-	if file.Run != 0 {
-		absent = firstNumber(string(s.usage(Usage{Run: file.Run, Kind: AbsentPages, PID: hostPID})))
+	absent := func() uint64 {
+		if file.Run == 0 {
+			return 0
+		}
+		return firstNumber(string(s.usage(Usage{Run: file.Run, Kind: AbsentPages, PID: hostPID})))
 	}
-	var text []byte
-	var err error
-	switch {
-	case file.cpus > 0:
-		text, err = machineText(file.cpus, int(reader.Pid))
-	case file.Base == Status:
-		text, err = file.statusText(absent, int(reader.Pid) == hostPID)
-	case file.Base == Statm:
-		text, err = file.statmText(absent)
-	default:
-		text, err = file.statText(hostPID, absent, reader)
-	}
+	text, err := withSteady(absent, func(absent uint64) ([]byte, error) {
+		switch {
+		case file.cpus > 0:
+			return machineText(file.cpus, int(reader.Pid))
+		case file.Base == Status:
+			return file.statusText(absent, int(reader.Pid) == hostPID)
+		case file.Base == Statm:
+			return file.statmText(absent)
+		}
+		return file.statText(hostPID, absent, reader)
+	})
 	if err != nil {
 		return nil, fuse.Status(unix.ESRCH)
 	}

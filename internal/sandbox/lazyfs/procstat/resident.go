@@ -20,6 +20,23 @@ const (
 
 const residentField = 24
 
+// withSteady gives read the count of absent pages. One that arrives between the count and the read would be shown twice,
+// so it reads again while many do. Reading ahead soon ends, and the last reading stands if it does not.
+func withSteady(count func() uint64, read func(absent uint64) ([]byte, error)) (text []byte, err error) {
+	const tries, fewPages = 8, 512
+	absent := count()
+	for range tries {
+		if text, err = read(absent); err != nil || absent <= fewPages {
+			break
+		}
+		before := absent
+		if absent = count(); before <= absent+fewPages {
+			break
+		}
+	}
+	return text, err
+}
+
 func addTo(number string, more uint64) string {
 	n, _ := strconv.ParseUint(number, 10, 64)
 	return strconv.FormatUint(n+more, 10)
