@@ -44,9 +44,27 @@ func (ds *Disks) leaveContainers(change func(*leftContainers)) {
 }
 
 func (s forCommands) LeaveExited(status *api.ContainerStatus) {
+	if !hasCompleted(s.spec, status) {
+		return
+	}
 	s.Disks.leaveContainers(func(left *leftContainers) {
-		left.Exited = append(left.Exited, &command.EndedContainer{Status: proto.CloneOf(status)})
+		if !slices.ContainsFunc(left.Exited, func(e *command.EndedContainer) bool { return e.Status.Name == status.Name }) {
+			left.Exited = append(left.Exited, &command.EndedContainer{Status: proto.CloneOf(status)})
+		}
 	})
+}
+
+// hasCompleted tells a job, which must not run twice, from a service that has stopped or failed. That one is
+// to start again after a salvage, or else those that depend on it could not.
+func hasCompleted(spec *api.Spec, status *api.ContainerStatus) bool {
+	var isChecked, isAwaited bool
+	for _, c := range spec.GetContainers() {
+		isChecked = isChecked || c.Name == status.Name && len(c.Startup.GetHealthCheck()) > 0
+		for _, d := range c.DependsOn {
+			isAwaited = isAwaited || d.Container == status.Name && d.Condition == api.Dependency_COMPLETED
+		}
+	}
+	return status.State == api.ContainerStatus_EXITED && status.ExitCode == 0 && (isAwaited || !isChecked)
 }
 
 // leaveMounts comes after a jail has made its mounts, and before any program runs there.
@@ -64,6 +82,9 @@ func (ds *Disks) leaveMounts() {
 		}
 	}
 	ds.leaveContainers(func(left *leftContainers) { left.Containers, left.MountPoints = now, points })
+	for _, status := range ds.sandbox.commands.Containers.Statuses() { // for those that it has started with
+		forCommands{ds.sandbox}.LeaveExited(status)
+	}
 }
 
 // mountPointOf returns where on the disk one of c's mounts is mounted.
@@ -88,12 +109,6 @@ func (ds *Disks) inodeAt(name string) uint64 {
 func readLeftContainers(ring *os.File, was *State) (left leftContainers) {
 	if ring == nil || json.NewDecoder(io.NewSectionReader(ring, markedAt+1, math.MaxInt32)).Decode(&left) != nil {
 		left = leftContainers{Containers: was.Containers}
-	}
-	for _, ended := range was.Commands.GetEndedContainers() {
-		isSame := func(e *command.EndedContainer) bool { return e.Status.GetName() == ended.Status.GetName() }
-		if ended.Status.GetState() == api.ContainerStatus_EXITED && !slices.ContainsFunc(left.Exited, isSame) {
-			left.Exited = append(left.Exited, &command.EndedContainer{Status: ended.Status})
-		}
 	}
 	return left
 }

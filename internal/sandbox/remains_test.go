@@ -105,21 +105,28 @@ os.pwrite(file, b"end", 24000120)'; md5sum </large`)
 		equal(t, y.start(t, left.salvage(t, y), Options{}).sh("md5sum </large"), want)
 	})
 
-	t.Run("KeepsVolumesWhereTheyWereAndEndedContainersEnded", func(t *testing.T) {
+	t.Run("KeepsVolumesWhereTheyWereAndCompletedJobsEnded", func(t *testing.T) {
 		spec := &api.Spec{Containers: []*api.Container{
 			{Name: "main", Mounts: []*api.Mount{{Volume: "v", Path: "/a/v"}, {Volume: "w", Path: "/a/v/in/w"}}},
 			{Name: "seed", Startup: &api.Startup{Cmd: []string{"true"}}},
+			{Name: "failed", Startup: &api.Startup{Cmd: []string{"false"}}},
+			{Name: "server", Startup: &api.Startup{Cmd: []string{"true"}, HealthCheck: []string{"true"}}},
 		}}
 		b, left := y.startBequeathing(t, y.containersDisk(t, spec), Options{Spec: spec})
 		const look = "find /a /b /c -type f 2>/dev/null | sort | xargs"
-		_, err := b.exec(spec.Containers[1].MainRequest("seed"))
-		check(t, err)
-		eventually(t, "the job has ended", func() bool { return b.commands.Containers.Statuses()[1].State == api.ContainerStatus_EXITED })
+		for i, c := range spec.Containers[1:] {
+			_, err := b.exec(c.MainRequest(c.Name))
+			check(t, err)
+			eventually(t, c.Name+" has ended", func() bool { return b.commands.Containers.Statuses()[i+1].State == api.ContainerStatus_EXITED })
+		}
 		for _, change := range []string{"touch /a/v/in/w/row; mv /a /b; mkdir -p /a/v; touch /a/v/new", "mv /b/v/in /b/v/out; mv /b /c"} {
 			want := b.shIn("main", change+"; "+look)
 			b, left = y.startBequeathing(t, left.salvage(t, y), Options{Spec: spec})
 			equal(t, b.shIn("main", look), want)
 			equal(t, b.commands.Containers.Statuses()[1].State, api.ContainerStatus_EXITED)
+			for _, again := range b.commands.Containers.Statuses()[2:] { // or nothing that depends on it could start
+				equal(t, again.State, api.ContainerStatus_WAITING)
+			}
 		}
 	})
 }
