@@ -372,3 +372,14 @@ The limit was left as it is. [Two causes were later found and fixed](bugs/parks-
 **`test_bad_replies_for_a_neighbours_copy_of_a_file_are_not_scored` never saw its command reach the store.** It has cores of its own, but five of those guests were running on them. We infer that its `timeout 2` ended first.
 
 On an otherwise idle machine, with the same code, `stock` then passed once and that test five times. That shows only that neither fails every time.
+
+## Failures of CI on 3a621ee7
+**`test_a_sandbox_does_not_expire_while_its_renewal_waits_for_a_failover` had its resume answered, and its next read was `SandboxLost`.** It kills a host's supervising process, and the daemon dies only once that has exited.
+A resume of a running sandbox asks its host, so we infer that the daemon was still alive, on a machine with a load of 120. Both answers were then true. The test now waits for the daemon's death, and checks the same.
+
+**`test_a_failure_names_its_service_and_leaves_nothing` was told of the wrong service.** Its `db` had both `build` and `image: base`. Since [CMP-4](bugs/compose-files-misread.md) that names the result `base`, as in Compose,
+so `main` had the same build, and either could fail first. `db` now has an image name of its own. The error for a shared build can still name any of the services that use it.
+
+**Every test after a marked one failed in a lane of `internal/sandbox`.** A marked test runs in a child process, which emptied the directory of its parent's base image. Each process now has its own.
+
+`test/stock` has two more cases, and took 502 s of its 720 on a busy machine, so the limit on all of its tests together is now 16 minutes. No test's own limit has changed.

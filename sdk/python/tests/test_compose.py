@@ -219,8 +219,8 @@ async def test_services_are_built_and_started_in_order(yard, labels, compose, tm
         ({"depends_on": ["main"]}, "cycle.*db"),
         ({"privileged": True}, "`privileged` in the service db"),
         ({"image": "not an image"}, "the service db: "),
-        ({"build": "nowhere"}, "the service db: .*nowhere"),
-        ({"build": "."}, "the service db: Dockerfile line 2"),
+        ({"build": "nowhere", "image": "db"}, "the service db: .*nowhere"),
+        ({"build": ".", "image": "db"}, "the service db: Dockerfile line 2"),
         ({"command": "absent"}, "the service db: cannot run absent"),
         ({"command": "sh -c 'echo why >&2; exit 3'", "healthcheck": SERVES}, "db: it has exited with 3.*\nwhy"),
         (

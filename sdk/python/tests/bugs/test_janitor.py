@@ -14,7 +14,7 @@ import pytest
 from forkyard import Client
 
 from .bad_store import Endpoint, url
-from .rig import background, children, control, expect, outcome, repeating, sh, until, verdict
+from .rig import alive, background, children, control, expect, outcome, repeating, sh, until, verdict
 
 pytestmark = [pytest.mark.known, pytest.mark.timeout(900)]
 
@@ -172,7 +172,9 @@ def saved_on_a_second_host(cluster):
 def test_a_sandbox_does_not_expire_while_its_renewal_waits_for_a_failover(cluster, left):
     box, host = saved_on_a_second_host(cluster)
     time.sleep(30 - left)
+    daemon = next(p for p in children(host) if Path(f"/proc/{p}/cmdline").read_text().endswith("--part\0daemon\0"))
     os.kill(host, signal.SIGKILL)
+    until(lambda: not alive(daemon), "the daemon to die with it")  # or else it could still answer the resume
     outcome(box.update, ttl=30)
     expect("after its host's death", outcome(box.resume), "done")
     assert box.read("/work") == b"kept"
