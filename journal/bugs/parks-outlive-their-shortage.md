@@ -15,7 +15,9 @@ A quicker park is left to end, as its wake hides the stop from the program. One 
 **A wrong guess (XHO-3).** We first took a busy park that was called off to have stopped its sandbox from its very start. But one that keeps being refused lets the programs run between its tries,
 so a mixed load on a host of 1 GiB had five needless interruptions in four runs. It now counts only the time for which all threads were stopped, as an idle park does.
 That check's other interruptions are waits for a turn, which come in runs where the load overfills the host. 8c5bf625 had 0, 0, 6 and 12 in four runs, and this build 0, 1, 6, 6, 9 and 17. With these parks' calling off and the sparing of small sandboxes taken out, it had 0, 0, 10 and 14.
-So those are not the cause, but the runs are too few to show that the two builds are equal. Resumes with no `queue` were refused in five of those six runs, and in none of the release's. It also showed a resume being refused for 5 s by a host that a pause had just emptied, which is fixed (`testdata/scripts/emptied`).
+So those are not the cause, but the runs are too few to show that the two builds are equal. Resumes with no `queue` were refused in five of those six runs, and in none of the release's.
+A host refuses for 5 s after its memory was spent, and a pause no longer waits that long for sandboxes that cannot be captured, which is probably why the resume now came within that time.
+A resume now counts only the sandboxes that are staying, and a stopped one has no turn and waits for none (`testdata/scripts/emptied`). Four more runs then had no refusal, and 0, 0, 2 and 9 interruptions.
 
 **A change to the test.** Since [growth is measured on a calm host](growth-is-forgotten.md), the neighbour's command sometimes waited for its relative to be parked, and nobody was killed: one run of six.
 The neighbour is now a fork, and so of another family, which is admitted at once as before. Its sizes, limits and checks are the same.

@@ -249,7 +249,10 @@ func (p *Policy) grant(now time.Duration) (granted []Ticket) {
 	q.waiting = slices.DeleteFunc(q.waiting, func(r *request) bool {
 		var why Reason
 		r.express = false
-		if r.Kind == Command {
+		switch {
+		case r.Kind <= Wake && p.historyOf(r.Sandbox).stopped: // if the pause failed, all such commands would begin at once
+			why = Pausing
+		case r.Kind == Command:
 			why = p.judgeCommand(now, r, r == overdue, &reserving)
 		}
 		switch {
@@ -291,8 +294,6 @@ func (p *Policy) grant(now time.Duration) (granted []Ticket) {
 // judgeCommand judges by everything but turns. reserving says whether an earlier command waits to reserve cores.
 func (p *Policy) judgeCommand(now time.Duration, r *request, overdue bool, reserving *bool) Reason {
 	switch {
-	case p.historyOf(r.Sandbox).stopped: // if the pause failed, all such commands would begin at once
-		return Pausing
 	case overdue:
 	case p.waitsForReservation(r, *reserving):
 		*reserving = true
@@ -354,7 +355,9 @@ func (p *Policy) judgeMemory(now time.Duration, r *request, turns Reason) Reason
 	if r.Kind == Resume && r.Queues {
 		return p.judgeTurn(now, r, NoReason)
 	}
-	if turns != NoReason || now < p.memory.spentUntil || p.pinned()+r.pledge.memory > p.ofCapacity(High) {
+	// A pause may have taken away those who had spent the memory, and their resume can follow at once.
+	lately := now < p.memory.spentUntil && (r.Kind != Resume || p.wantedBack() > p.ofCapacity(High))
+	if turns != NoReason || lately || p.pinned()+r.pledge.memory > p.ofCapacity(High) {
 		return PinnedMemory
 	}
 	// Offloading keeps pinned memory low however much work there is. A branch adds little to the working set, as it

@@ -97,9 +97,6 @@ func (p *Policy) readMemory(previous Sample) {
 	} else {
 		state.roomAt = now
 	}
-	if !slices.ContainsFunc(p.sample.Sandboxes, func(s Sandbox) bool { return !s.Stopped }) { // nobody is left to want it back
-		state.spentUntil = 0
-	}
 	if state.roomAt == now || state.stall < 0.5 {
 		state.ranAt = now
 	}

@@ -98,7 +98,7 @@ func (h *slotHistory) computes() bool { return math.Round(h.use.first) == 1 }
 func (p *Policy) waitsForHost(r *request) bool {
 	switch {
 	case r.Kind != Command:
-		return r.Kind == Wake
+		return r.Kind == Wake && r.why != Pausing
 	case r.Replayed || r.why == Pausing:
 		return false
 	case r.Bounded && r.why == CoresBusy && p.queue.slots.demand < busyShare*float64(p.sample.Cores): // they are only reserved

@@ -115,6 +115,16 @@ func (p *Policy) wanted() (all, turns uint64, since time.Duration) {
 	return all, turns, since
 }
 
+// wantedBack is the memory of the sandboxes that are staying, with what those that were parked for it had.
+func (p *Policy) wantedBack() (bytes uint64) {
+	for i := range p.sample.Sandboxes {
+		if s := &p.sample.Sandboxes[i]; !s.Stopped {
+			bytes += max(s.Private, p.historyOf(s.ID).evictedBytes)
+		}
+	}
+	return bytes
+}
+
 // turnLength gives a large sandbox longer, as it takes longer to move out and to bring back.
 func (p *Policy) turnLength(bytes uint64) time.Duration {
 	return max(p.settings.Turn, time.Duration(float64(bytes)/float64(p.settings.TurnRate)*float64(time.Second)))
@@ -151,7 +161,7 @@ func (p *Policy) settleTurns() {
 			p.noteSize(s.Private)
 		}
 		h.private = s.Private
-		if s.Parked && !s.Waking && h.commands == 0 && h.turn.began < p.sample.Now {
+		if s.Stopped || s.Parked && !s.Waking && h.commands == 0 && h.turn.began < p.sample.Now {
 			h.turn.active = false
 		}
 		if h.protected(p.sample.Now) {
