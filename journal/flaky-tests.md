@@ -382,4 +382,4 @@ so `main` had the same build, and either could fail first. `db` now has an image
 
 **Every test after a marked one failed in a lane of `internal/sandbox`.** A marked test runs in a child process, which emptied the directory of its parent's base image. Each process now has its own.
 
-`test/stock` has two more cases, and took 502 s of its 720 on a busy machine, so the limit on all of its tests together is now 16 minutes. No test's own limit has changed.
+`test/stock` has two more cases, and took 502 s of its 720 on a busy machine, so the limit on all of its tests together is now 13 minutes, which keeps the slack that it had. No test's own limit has changed.

@@ -13,7 +13,7 @@ A task such as "stop whatever uses the memory" then has no right answer.
 `ps` reads `status`, `top` and psutil read `statm`, and Node reads `stat`, so all three are covered. The server reads the first thread's own files for them, and translates the ids in `status`, which the kernel gives it as the host's.
 
 ## Cost
-Only a process with 8 MiB or more in the pager gets the two further mounts. A count walks the pager's table, so it is reused for ten times as long as it took, and for 100 ms at most, unless pages have arrived since.
+Only a process with 8 MiB or more in the pager gets the two further mounts. A count walks the pager's table, so it is reused for ten times as long as it took, and for 100 ms at most, unless 2 MiB have arrived since.
 A read counts again afterwards, as [pages that arrive during it](bugs/resident-size-counts-twice.md) would be shown twice. The times below are from before that second count.
 With one process of 200 MiB, in three alternating runs on a busy machine, a read of its `status` took 0.4 to 1.4 ms, against 0.02 to 0.03.
 The median of 100 forks was 25, 19 and 13 ms, against 27, 23 and 16. That includes [two more mounts](as-a-container.md) and other changes, so only a large cost could have shown.

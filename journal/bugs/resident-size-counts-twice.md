@@ -4,7 +4,7 @@
 
 **Cause.** The size is the kernel's count plus the pages that the pager still has. The second was counted first, or taken from a cache, so a page that arrived between the two was in both. That is inferred from the code and the three figures.
 
-**Fix.** The cache holds only while no page arrives. A read counts again afterwards, and is repeated up to seven times if over 2 MiB have arrived.
+**Fix.** The cache holds only until 2 MiB have arrived. A read counts again afterwards, and is repeated up to seven times if over 2 MiB have arrived.
 
 **Cost.** One more request to the daemon for each read of the size of a process that has over 2 MiB with the pager.
 

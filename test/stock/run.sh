@@ -12,7 +12,7 @@ trap 'for dir in "$work"/guest-*/; do $guest "$dir" down; done; rm -rf "$work"' 
 
 packages=(internal/sandbox/cgroup internal/host/warden internal/sandbox/pager internal/sandbox/process)
 declare -A only=([internal/sandbox/process]=CannotBeRead)
-timeout=16m
+timeout=13m
 extent=${1-}
 if [[ ${1-} == all ]]; then
 	packages=(internal/host/warden internal/sandbox/...)

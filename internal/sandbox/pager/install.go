@@ -41,7 +41,7 @@ func (s *Space) notePresent(addr uint64, pages bitmap) {
 	if pages == (bitmap{}) {
 		return
 	}
-	s.Installs.Add(1)
+	s.Installed.Add(pages.count())
 	s.seenMu.Lock()
 	defer s.seenMu.Unlock()
 	s.stateAt(addr).present.add(pages)

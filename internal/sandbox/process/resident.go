@@ -30,10 +30,10 @@ type pagedProcess struct {
 
 	mu     sync.Mutex
 	absent uint64
-	// installs is the Space's count from before absent was counted.
-	installs uint64
+	// installed is the Space's count from before absent was counted.
+	installed uint64
 	// staleAt keeps a program that reads its size in a loop from taking more than a tenth of a core for each process,
-	// once its pages have stopped arriving.
+	// unless many of its pages have arrived meanwhile.
 	staleAt time.Time
 }
 
@@ -68,8 +68,8 @@ func (s *Sandbox) AbsentPages(pid int) uint64 {
 	}
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if began, installs := time.Now(), p.space.Installs.Load(); began.After(p.staleAt) || installs != p.installs {
-		p.absent, p.installs = p.space.Absent(pid), installs
+	if began, installed := time.Now(), p.space.Installed.Load(); began.After(p.staleAt) || installed > p.installed+procstat.FewPages {
+		p.absent, p.installed = p.space.Absent(pid), installed
 		p.staleAt = time.Now().Add(min(share*time.Since(began), longestStale))
 	}
 	return p.absent

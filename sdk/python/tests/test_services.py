@@ -397,7 +397,7 @@ def test_a_stream_has_no_header_of_an_earlier_try(yard, model, moved):
     box = yard.create(services={"model": OLD})
     command = box.start("curl -sSNi -o /got http://model/events && cat /got")
     first = model.next()
-    while box.exec("grep -q '^:' /got").exit_code:
+    while box.exec("grep -q '^$' /got").exit_code:
         first.chunk(b"x")
     box.pause()
     box.resume(services={"model": NEW})

@@ -20,17 +20,20 @@ const (
 
 const residentField = 24
 
+// FewPages is how many may arrive before a count of absent pages is made again.
+const FewPages = 512
+
 // withSteady gives read the count of absent pages. One that arrives between the count and the read would be shown twice,
 // so it reads again while many do. Reading ahead soon ends, and the last reading stands if it does not.
 func withSteady(count func() uint64, read func(absent uint64) ([]byte, error)) (text []byte, err error) {
-	const tries, fewPages = 8, 512
+	const tries = 8
 	absent := count()
 	for range tries {
-		if text, err = read(absent); err != nil || absent <= fewPages {
+		if text, err = read(absent); err != nil || absent <= FewPages {
 			break
 		}
 		before := absent
-		if absent = count(); before <= absent+fewPages {
+		if absent = count(); before <= absent+FewPages {
 			break
 		}
 	}
