@@ -12,4 +12,4 @@ Time in which the daemon was itself suspended does not count.
 **What is left.** The host's own disk can still be silent for any time, and its sandboxes' calls wait for it. The manual said that they are lost after `--wedged-after`, and no longer does.
 Stopping the host's pulse would decide them. That was not built: it would also lose every unsaved sandbox to a disk that comes back, and was not tried against a disk that is only overloaded.
 
-**Test.** `TestAHungImageServerLosesOnlyItsOwnSandboxes`. `TestACallIsDecidedWhileItsHostsDiskIsSilent` freezes the host's file system, and is expected to fail.
+**Test.** `TestAHungImageServerLosesOnlyItsOwnSandboxes`. `TestACallIsDecidedWhileItsHostsDiskIsSilent` freezes the host's file system and takes a snapshot, and is expected to fail.

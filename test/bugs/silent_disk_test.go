@@ -11,7 +11,6 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/forkyard/forkyard/api"
-	"github.com/forkyard/forkyard/client"
 	"github.com/forkyard/forkyard/internal/knownbug"
 	"github.com/forkyard/forkyard/test/clustertest"
 )
@@ -23,7 +22,7 @@ func TestACallIsDecidedWhileItsHostsDiskIsSilent(t *testing.T) {
 	const freeze, thaw = 0xc0045877, 0xc0045878 // FIFREEZE, FITHAW
 	c := clustertest.StartOnSmallDisk(t, 4000, "--hosts", "1", "--host-memory", "1GiB", "--host-cache", "256MiB", "--wedged-after", "8s")
 	box := must(c.Create(t.Context(), "base"))(t)
-	sh(t, box, "echo x | dd of=/file conv=fsync status=none")
+	sh(t, box, "head -c 64M /dev/urandom >/file")
 	disk := must(os.Open(c.HostsDir()))(t)
 	defer disk.Close()
 	check(t, unix.IoctlSetInt(int(disk.Fd()), freeze, 0))
@@ -32,7 +31,7 @@ func TestACallIsDecidedWhileItsHostsDiskIsSilent(t *testing.T) {
 	// The host is unfit after 30 s, and --wedged-after and its lease would follow that.
 	ctx, cancel := context.WithTimeout(t.Context(), 70*time.Second)
 	defer cancel()
-	_, err := box.Exec(ctx, &api.ExecRequest{Script: "echo y | dd of=/file conv=fsync status=none"}, client.Output{})
+	_, err := box.Snapshot(ctx) // the freeze does not stop the sandbox's own writes, which go through a loop device
 	if ctx.Err() != nil {
 		t.Fatal("it has no answer")
 	}
