@@ -46,6 +46,8 @@ type reader struct {
 	resumes bool
 	// fromNow skips the output so far. cut says that it has skipped some that it had asked for.
 	fromNow, cut bool
+	// leaves is set for one that takes only the first event, as it gives the command up.
+	leaves bool
 	// heard is when it attached, or last took an event.
 	heard time.Time
 }
@@ -246,8 +248,11 @@ func (t *Table) started(c *command, r *reader) *api.ExecEvent {
 			t.harmLocked(reason)
 		}
 		started.Stalled = t.stalledLocked(c)
-		if len(t.marks) > 0 {
-			interrupt(started.Stalled, jobHarmed+t.marks[0].Reason)
+		if i := slices.IndexFunc(t.marks, func(m *Mark) bool { return !wasToldOnLeaving(m, t.list, c) }); i >= 0 {
+			interrupt(started.Stalled, jobHarmed+t.marks[i].Reason)
+		}
+		if r.leaves && started.Stalled.Interrupted {
+			c.leftToldNs = t.now()
 		}
 	}
 	return &api.ExecEvent{Event: &api.ExecEvent_Started{Started: started}}

@@ -151,6 +151,14 @@ func (c *command) hasTold(m *Mark) bool {
 	return told && (c.StartedNs >= m.SinceNs || c.session() == m.Session && c.EndedNs >= m.SinceNs)
 }
 
+// wasToldOnLeaving reports whether m is on a command other than asking, whose caller heard of the fault as it left.
+// That fault then excuses no later command's timeout.
+func wasToldOnLeaving(m *Mark, all []*command, asking *command) bool {
+	return slices.ContainsFunc(all, func(c *command) bool {
+		return c != asking && c.session() == m.Session && c.leftToldNs != 0 && c.leftToldNs >= m.SinceNs
+	})
+}
+
 // reviewHarmLocked comes before a command's result, or the table, leaves. It is Harm for a failure of ours that a program has met.
 func (t *Table) reviewHarmLocked() {
 	reason := t.takeHarmLocked()

@@ -113,6 +113,8 @@ type command struct {
 	// left says that its last caller has gone on purpose, which one last said at leftAt.
 	left   bool
 	leftAt time.Time
+	// leftToldNs is when a caller that was leaving was last told that it is interrupted, or zero.
+	leftToldNs int64
 	// cutAt is when the call that started it was cut off, until that is repeated.
 	cutAt    time.Time
 	order    order

@@ -81,10 +81,7 @@ async def test_command_keeps_its_exit_code_when_another_process_is_killed(yard, 
 async def test_e2b_deadline_that_a_stall_has_used_up_is_no_timeout(cluster, yard):
     async with await e2b.AsyncSandbox.create() as theirs:
         command = asyncio.create_task(theirs.commands.run("touch /started; sleep 99", user="root", timeout=8))
-        box = yard.sandbox(theirs.sandbox_id)
-        # A stall would harm a program that is still starting, and rightly excuse the next timeout too.
-        await box.exec("until grep -qs '^230 ' /proc/$(pgrep -x sleep)/syscall; do :; done", user="root", timeout=60)
-        await stall(cluster, box)
+        await stall(cluster, yard.sandbox(theirs.sandbox_id))
         with pytest.raises(e2b.SandboxException, match="through no fault of its own") as caught:
             await command
         assert not isinstance(caught.value, e2b.TimeoutException)
