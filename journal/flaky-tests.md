@@ -383,3 +383,13 @@ so `main` had the same build, and either could fail first. `db` now has an image
 **Every test after a marked one failed in a lane of `internal/sandbox`.** A marked test runs in a child process, which emptied the directory of its parent's base image. Each process now has its own.
 
 `test/stock` has two more cases, and took 502 s of its 720 on a busy machine, so the limit on all of its tests together is now 13 minutes, which keeps the slack that it had. No test's own limit has changed.
+
+## Failures of CI on a24ab6e
+**`test_e2b_deadline_that_a_stall_has_used_up_is_no_timeout` failed in both runs, and the fault was the product's.** We first inferred that its program was still starting, and had the test wait for it. That was wrong, and is undone.
+The cause and the fix are [with CLI-1](bugs/timeouts-of-harmed-commands.md).
+
+**`test_a_pause_that_finds_a_recovered_sandbox_leaves_those_that_were_resumed` hung in `recover`.** The gateway's goroutines showed its first call to the new sandbox waiting for a hold: the pause had got there first.
+A recovery is meant to wait for the resume then, and the test made none. It and the two tests of LEA-7 now recover in the background, check the same, resume, and require that the recovery succeeds. Nobody else has checked that change.
+
+**`test_workers_that_are_forked_after_an_offload_can_sleep` lost 1.3 s to its workers' copies,** on shared cores at a load of 100. A parent has [a second to get its memory back](bugs/offload-multiplies-workers.md#sharing-again),
+so we infer that it had too little CPU for that. It and its siblings now have cores of their own. The product still has that weakness (HO-7), and we have not excluded that the fixes since 8c5bf625 made it likelier.

@@ -9,6 +9,9 @@ command's end. The providers judged a cancelled command in the same way.
 
 **Fix.** The first event of an attach says whether the command's end would be interrupted, and both the gateway and the providers take that as an excuse.
 
+At first one fault could excuse a second timeout: a command that had been given up as interrupted ran on as a marked job. CI found that in `test_e2b_deadline_that_a_stall_has_used_up_is_no_timeout`, on 3a621ee7 and a24ab6e.
+A mark on a command whose caller heard of the fault as it left now excuses no other command. That knowledge is not saved, so after a pause the mark can excuse again.
+
 **Test.** `test_a_wait_for_a_harmed_job_is_no_timeout`, in `test_outside_connections.py`.
 
 **Cost.** None.

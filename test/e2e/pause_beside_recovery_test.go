@@ -27,9 +27,17 @@ func TestAPauseByLabelTakesInASandboxThatIsRecoveredMeanwhile(t *testing.T) {
 	}()
 	eventually(t, "host0 is suspected", func() bool { return must(c.Status(ctx, true))(t).Hosts[0].State == "dead" })
 	time.Sleep(time.Second)
-	heir, _, err := hit.Recover(ctx, client.Recovery{})
-	check(t, err)
-	if err := <-paused; api.KindOf(err) != api.SandboxLost && !must(heir.Get(ctx))(t).OnHold {
-		t.Errorf("the pause has ended with %v, and has left %s running", err, heir.ID)
+	recovered := make(chan error, 1)
+	go func() { // it waits for a resume if the pause gets to its new sandbox first
+		_, _, err := hit.Recover(ctx, client.Recovery{})
+		recovered <- err
+	}()
+	if err := <-paused; api.KindOf(err) != api.SandboxLost {
+		all := must(c.ListSandboxes(ctx, labels))(t)
+		if len(all) != 2 || !all[0].OnHold || !all[1].OnHold {
+			t.Errorf("the pause has ended with %v, and has left %v", err, all)
+		}
 	}
+	_, _ = c.Resume(ctx, client.Batch{Labels: labels, Queue: time.Minute}) // the recovery tells whether that was enough
+	check(t, <-recovered)
 }

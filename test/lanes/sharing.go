@@ -47,6 +47,8 @@ var needOwnCores = anyOf(
 	`::test_a_background_job_that_lost_time_is_reported$`, `/test_stubborn_captures\.py`, `::test_a_pause_with_a_deadline_saves_one_family_after_another$`,
 	// These need most of a core to get their work done within their limits.
 	`::test_episodes_survive_a_pause$`, `test_inspect\.py::test_page$`, `::test_a_sandbox_does_not_expire_while_its_renewals_are_refused`,
+	// These give a parent a second to get its memory back, or else its workers' copies cost them time.
+	`::test_workers_that_are_forked_after_an_offload_`,
 	// This one stops its host's lazyfs for seconds.
 	`::TestReadsOfAClonesOriginalHoldUpNoneOfTheHostsProcesses$`,
 	// This one gives a host a second to check which store has taken its write.

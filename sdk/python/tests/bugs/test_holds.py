@@ -131,9 +131,11 @@ def test_a_pause_by_label_takes_in_a_sandbox_that_is_recovered_meanwhile(cluster
         pausing = background(outcome, trainer.pause, labels=JOB, hold=True)
         until(lambda: yard.status(quick=True).hosts[0].state == "dead", "host0 to be suspected", every=0.1)
         time.sleep(1)
-        hit.recover()
+        recovering = background(outcome, hit.recover)  # it waits if the pause gets to its new sandbox first
         if not pausing.result().startswith("SandboxLost"):
             expect("after the pause", states(yard, JOB), [("paused", True)] * 2)
+        outcome(yard.resume, labels=JOB, queue=60)
+        expect("the recovery", recovering.result(), "done")
 
 
 def test_a_pause_with_a_deadline_saves_one_family_after_another(cluster, monkeypatch):
@@ -170,6 +172,8 @@ def test_a_pause_that_finds_a_recovered_sandbox_leaves_those_that_were_resumed(c
         until(lambda: healthy.info().on_hold, "the healthy sandbox's pause", every=0.1)
         healthy.resume()
         until(lambda: yard.status(quick=True).hosts[0].state == "dead", "host0 to be suspected", every=0.1)
-        hit.recover()
+        recovering = background(outcome, hit.recover)  # it waits if the pause gets to its new sandbox first
         pausing.result()
         expect("after the pause", healthy.info().state, "live")
+        outcome(yard.resume, labels=JOB, queue=60)
+        expect("the recovery", recovering.result(), "done")
