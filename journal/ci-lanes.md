@@ -113,5 +113,6 @@ The bar was 18 minutes on 32 cores, and it is missed. The wide lanes fill the ma
 | 3ef53f4 | **Failed** in two lanes, in 36 minutes, of which the last 14 were beside our attempts to reproduce the first failure. [`stock` passed its time limit, and a test of bad replies was starved](flaky-tests.md#two-failures-of-ci-on-3ef53f4). Neither is fixed. |
 | 3a621ee7 | **Failed** in nine lanes, in 35 minutes, beside other work. Four were the product's: [a resident size](bugs/resident-size-counts-twice.md), [a time to live](bugs/health-check-too-early.md), [an excused timeout](bugs/timeouts-of-harmed-commands.md), and an error that named the wrong level. The rest were [faults of tests](flaky-tests.md#failures-of-ci-on-3a621ee7), a test that still looked for the old keep-alive, and an index. |
 | a24ab6e | **Failed** in [three tests](flaky-tests.md#failures-of-ci-on-a24ab6e), in 29 minutes. One was the excused timeout again, whose cause we had guessed wrongly. |
+| c0de52df | **Failed** in [one test](bugs/scratch-passes-its-bound.md), and was stopped before most lanes had run, with 31% of the CPU stolen. |
 
 The record of times was refreshed after 6a4b0d52: each time is the mean of the old and the new, and each peak is the greater. The tests use about 28,000 core-seconds, which is 15 minutes of all 32 cores, so scheduling alone is unlikely to meet the bar.

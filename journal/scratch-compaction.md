@@ -15,7 +15,7 @@ sandbox that is snapshotted again and again grows in the same way, although all 
 
 A park compacts once the sandbox holds more than twice its live bytes and 8 MiB, and empties the packs that are over a third dead. So it copies at most two bytes
 for each that it frees. A running sandbox has pages mapped from its packs and cannot be compacted: it says that it wants to be, and its host parks it when it is idle.
-The disk's last capture is only a cache, and is forgotten. A base that no relative shares is dropped once a quarter of it is dead, where a shared one stays until three quarters are.
+The disk's last capture is only a cache, and is forgotten. A base's [overwritten pages](bugs/scratch-passes-its-bound.md) are allowed for. A base that no relative shares is dropped once a quarter of it is dead, where a shared one stays until three quarters are.
 
 Scratch after 16 rounds, in MiB, for a heap of 64 MiB and 74 MiB in all (`ScratchStaysWithinItsBound`, one run each; the test checks the bound after every round):
 

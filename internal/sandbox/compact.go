@@ -93,7 +93,8 @@ func (sc *Scratch) compactImage() error {
 			sparse[id] = 3*bytes < 2*scratch.Size([]pack.ID{id})
 		}
 	}
-	if !tooSparse(held, liveBytes) {
+	// All of a base counts as live, though a quarter of it may have been overwritten (process.worthKeeping).
+	if !tooSparse(held, liveBytes/4*3) {
 		return nil
 	}
 	sink := scratch.NewWriter()

@@ -481,6 +481,7 @@ One file for each: its ids, how it showed, its cause, its fix, its test and its 
 - [Saves were acknowledged by another store than the one that had been checked](saves-at-a-wrong-endpoint.md)
 - [`save_every` stopped for a job that polled its output](saves-stop-for-a-polling-job.md)
 - [Stopping our scope ended the sandboxes' programs, and that was scored](scope-signals-programs.md)
+- [A parked sandbox held more scratch than its bound](scratch-passes-its-bound.md)
 - [With `replay_ignores`, a rollout's output took the trainer's memory](search-of-a-flood.md)
 - [A second hold of the same sandboxes waited for all their saves](second-hold-waits.md)
 - [Two offloads turned a buffer to zeros](second-userfaultfd.md)
