@@ -393,3 +393,7 @@ A recovery is meant to wait for the resume then, and the test made none. It and 
 
 **`test_workers_that_are_forked_after_an_offload_can_sleep` lost 1.3 s to its workers' copies,** on shared cores at a load of 100. A parent has [a second to get its memory back](bugs/offload-multiplies-workers.md#sharing-again),
 so we infer that it had too little CPU for that. It and its siblings now have cores of their own. The product still has that weakness (HO-7), and we have not excluded that the fixes since 8c5bf625 made it likelier.
+
+## An order of tests that fails
+After `test_a_wait_for_a_harmed_job_is_no_timeout`, a later test of E2B in the same process cannot connect to its gateway. That showed in both runs of that order. We infer that E2B's threads stay in the first test's network namespace.
+The lanes of 3a621ee7 and a24ab6e did not fail so, but new tests or a new record of times could change their order. It is not fixed. That test should make its E2B calls in a process of their own.
