@@ -18,10 +18,12 @@ const (
 )
 
 const (
-	// mostUse is the part of its cores that quiet lanes may use between them, on average. A test whose peak is above it is not quiet.
+	// mostUse is the part of its cores that quiet lanes may use between them, on average.
 	mostUse = 0.6
+	// mostPeak is the part of its cores that a quiet test may use at its peak. A test of two cores that keeps one busy is above it.
+	mostPeak = 0.4
 	// leastUse is charged to a lane that uses less, which bounds the lanes on a core.
-	leastUse = 0.15
+	leastUse = 0.2
 )
 
 func anyOf(patterns ...string) *regexp.Regexp { return regexp.MustCompile(strings.Join(patterns, "|")) }
@@ -46,7 +48,7 @@ var needOwnCores = anyOf(
 	`/test_(clocks_and_proc_mem|interrupted|hung_gateway)\.py`, `::test_\w*(is|are)_scored`, `arrives_late`, `test_steered_by_a_rollout`,
 	`::test_a_background_job_that_lost_time_is_reported$`, `/test_stubborn_captures\.py`, `::test_a_pause_with_a_deadline_saves_one_family_after_another$`,
 	// These need most of a core to get their work done within their limits.
-	`::test_episodes_survive_a_pause$`, `test_inspect\.py::test_page$`, `::test_a_sandbox_does_not_expire_while_its_renewals_are_refused`,
+	`::test_a_job_that_is_busy_while_its_host_is_shut_down`, `::test_episodes_survive_a_pause$`, `test_inspect\.py::test_page$`, `::test_a_sandbox_does_not_expire_while_its_renewals_are_refused`,
 	// These give a parent a second to get its memory back, or else its workers' copies cost them time.
 	`::test_workers_that_are_forked_after_an_offload_`,
 	// This one stops its host's lazyfs for seconds.
@@ -59,7 +61,7 @@ func kindOf(t test, c cost) kind {
 	switch {
 	case printDiskErrors.MatchString(t.id()) || needQuietMachine.MatchString(t.id()):
 		return last
-	case !t.suite.shares() || needOwnCores.MatchString(t.id()) || c.peak > mostUse*float64(t.suite.cores):
+	case !t.suite.shares() || needOwnCores.MatchString(t.id()) || c.peak > mostPeak*float64(t.suite.cores):
 		return alone
 	}
 	return quiet
