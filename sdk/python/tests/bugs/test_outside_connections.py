@@ -2,9 +2,10 @@
 
 import contextlib
 import os
+import subprocess
+import sys
 import time
 
-import e2b
 import pytest
 from preemption import TIMED, preempting
 
@@ -27,6 +28,20 @@ while True:
 """
 START = ["sh", "-c", 'setsid python3 -c "$0" >/dev/null 2>&1 & until [ -e /up ]; do sleep 0.05; done', SERVICE]
 ASK = """python3 -c 'import socket; assert socket.create_connection(("127.0.0.1", 7000)).recv(100) == b"42"'"""
+#: E2B's threads would stay in this test's network namespace, so it has a process of its own.
+THROUGH_E2B = """
+import sys, e2b, forkyard, pytest
+server, *start = sys.argv[1:]
+theirs = e2b.Sandbox.create(network={"allow_out": [server]})
+with forkyard.Client() as yard:
+    box = yard.sandbox(theirs.sandbox_id)
+    box.exec(start)
+    box.pause()
+    box.resume()
+with pytest.raises(e2b.SandboxException, match="was interrupted") as caught:
+    theirs.commands.run("sleep 600", timeout=4)
+assert not isinstance(caught.value, e2b.TimeoutException)
+"""
 
 
 @pytest.fixture
@@ -89,11 +104,4 @@ def test_a_grade_that_needs_an_outside_connection_is_not_a_failure(yard):
 def test_a_wait_for_a_harmed_job_is_no_timeout(yard):
     """CLI-1."""
     assert os.environ["E2B_API_URL"].startswith("http://127.0.0.1:")
-    theirs = e2b.Sandbox.create(network={"allow_out": [SERVER]})
-    box = yard.sandbox(theirs.sandbox_id)
-    box.exec(START)
-    box.pause()
-    box.resume()
-    with pytest.raises(e2b.SandboxException, match="was interrupted") as caught:
-        theirs.commands.run("sleep 600", timeout=4)
-    assert not isinstance(caught.value, e2b.TimeoutException)
+    subprocess.run([sys.executable, "-c", THROUGH_E2B, SERVER, *START], check=True, timeout=300)
