@@ -394,6 +394,14 @@ A recovery is meant to wait for the resume then, and the test made none. It and 
 **`test_workers_that_are_forked_after_an_offload_can_sleep` lost 1.3 s to its workers' copies,** on shared cores at a load of 100. A parent has [a second to get its memory back](bugs/offload-multiplies-workers.md#sharing-again),
 so we infer that it had too little CPU for that. It and its siblings now have cores of their own. The product still has that weakness (HO-7), and we have not excluded that the fixes since 8c5bf625 made it likelier.
 
-## An order of tests that fails
-After `test_a_wait_for_a_harmed_job_is_no_timeout`, a later test of E2B in the same process cannot connect to its gateway. That showed in both runs of that order. We infer that E2B's threads stay in the first test's network namespace.
-The lanes of 3a621ee7 and a24ab6e did not fail so, but new tests or a new record of times could change their order. It is not fixed. That test should make its E2B calls in a process of their own.
+## An order of tests that failed
+After `test_a_wait_for_a_harmed_job_is_no_timeout`, a later test of E2B in the same process could not connect to its gateway. We inferred that E2B's threads stayed in the first test's network namespace.
+That test now makes its calls in a process of its own, with the same checks, and the order that had always failed passes.
+
+## Failures of CI on 9b7acf00
+The run took 41 minutes, with 16% of the CPU stolen and a load of up to 250.
+
+**`TestForksShareAndDiverge/dense` had a capture refused, rightly: 1.7 GiB of the machine's disk was free.** The run had begun with about 22 GiB, where it needs 30, because 51 GiB of Go's build cache had been left there.
+
+**`test_a_job_that_is_busy_while_its_host_is_shut_down_is_not_scored` did not get 3 s of CPU in 10 s,** and nor did its control, which has no fault. It shared two cores with three other lanes, as its recorded peak of 1.2 cores was just within the bound.
+Now any test whose peak is over 0.8 of a core has cores of its own, which moves 158 tests, and at most three lanes share two cores.
