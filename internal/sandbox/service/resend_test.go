@@ -54,11 +54,12 @@ func TestAStreamWhoseResendIsRejectedBreaksOffAtOnce(t *testing.T) {
 // CLI-6.
 func TestAResendCostsMCPsStandingStreamNothingUntilItHasAMessage(t *testing.T) {
 	for sent, isHarm := range map[string]bool{": ping\n\n": false, "data: {}\n\n": true} {
-		asked := make(chan struct{}, 2)
+		asked, begun := make(chan struct{}, 2), make(chan struct{})
 		p := start(t, time.Hour, httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 			w.Header().Set("Content-Type", "text/event-stream")
 			io.WriteString(w, sent)
 			beginStream(w)
+			<-begun // the next keep-alive is due an interval after the first was sent, however late that was
 			time.Sleep(beatInterval)
 			io.WriteString(w, "\n")
 			w.(http.Flusher).Flush()
@@ -69,6 +70,7 @@ func TestAResendCostsMCPsStandingStreamNothingUntilItHasAMessage(t *testing.T) {
 		req := must(http.NewRequest(http.MethodGet, "http://model", nil))
 		req.Header.Set(mcpSession, "open")
 		res := must(p.client.Do(req))
+		close(begun)
 		<-asked
 		must(io.ReadFull(res.Body, make([]byte, 4))) // the second keep-alive follows what was sent
 		p.StopSockets()
