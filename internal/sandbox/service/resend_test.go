@@ -92,6 +92,7 @@ func TestAResendCostsMCPsStandingStreamNothingUntilItHasAMessage(t *testing.T) {
 func TestDeadlinesStopWhileAConnectionIsNotAnswered(t *testing.T) {
 	p := start(t, time.Hour, httptest.NewServer(http.HandlerFunc(func(http.ResponseWriter, *http.Request) {})))
 	p.linger = time.Minute
+	p.mu.Lock() // which the table takes to accept a connection, so that the race detector sees an order
 	p.host.transport.DialContext = func(ctx context.Context, network, address string) (net.Conn, error) {
 		for began := time.Now(); p.stops.Load() == 0; time.Sleep(time.Millisecond) {
 			if time.Since(began) > connectTimeout {
@@ -101,6 +102,7 @@ func TestDeadlinesStopWhileAConnectionIsNotAnswered(t *testing.T) {
 		}
 		return p.host.dial(ctx, network, address)
 	}
+	p.mu.Unlock()
 	if p.expect("GET", "/", "", 200, ""); p.stops.Load() != 0 {
 		t.Error("deadlines are still stopped")
 	}
