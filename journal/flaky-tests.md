@@ -369,7 +369,9 @@ A hang, or a regression from [the changes to the tracer](bugs/exec-during-a-stop
 
 The limit was left as it is. [Two causes were later found and fixed](bugs/parks-outlive-their-shortage.md).
 
-**`test_bad_replies_for_a_neighbours_copy_of_a_file_are_not_scored` never saw its command reach the store.** It has cores of its own, but five of those guests were running on them. We infer that its `timeout 2` ended first.
+**`test_bad_replies_for_a_neighbours_copy_of_a_file_are_not_scored` never saw its command reach the store.** We inferred that its `timeout 2` ended first, which was wrong.
+It failed again on 5d4a079e, and a log of the store's requests showed why: a host fetches the images that fit a quarter of its cache, 0.5 to 1.5 s after its start, and the test raced that.
+With a sleep of 3 s before the fault, the command read nothing from the store. The test's host now has a cache that is too small for that, and with the same sleep the command meets the bad replies.
 
 On an otherwise idle machine, with the same code, `stock` then passed once and that test five times. That shows only that neither fails every time.
 

@@ -127,7 +127,8 @@ def test_bad_replies_for_a_neighbours_copy_of_a_file_are_not_scored(cluster):
     cluster.up.terminate()
     cluster.up.wait()
     shutil.rmtree(cluster.dir / "hosts")
-    yard = cluster.start("--store", url(store))
+    # With a larger cache the host fetches both images by itself, about a second after its start.
+    yard = cluster.start("--store", url(store), "--host-cache", "64MiB")
     boxes = [yard.create(name) for name in "ab"]
     for box in boxes:
         box.exec("timeout 2 cat /dev/null; ls -l /d")
