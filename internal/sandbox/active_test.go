@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/forkyard/forkyard/api"
+	"github.com/forkyard/forkyard/internal/proctest"
 	"github.com/forkyard/forkyard/internal/sandbox/health"
 	"github.com/forkyard/forkyard/internal/sandbox/stall"
 )
@@ -100,7 +101,7 @@ time.sleep(1000)`}})
 		b.must(&api.ExecRequest{Target: key("k"), Background: true, Script: awaitRousing + "read -r line </usr/bin/tar"})
 		host.awaitRest(t)
 		equal(t, host.Idle(), false)
-		check(t, unix.Kill(y.env.ServerPID, unix.SIGSTOP))
+		check(t, proctest.Stop(y.env.ServerPID))
 		b.rouse("sleep")
 		time.Sleep(2 * stall.Tolerated)
 		check(t, unix.Kill(y.env.ServerPID, unix.SIGCONT))

@@ -13,6 +13,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/forkyard/forkyard/api"
+	"github.com/forkyard/forkyard/internal/proctest"
 	"github.com/forkyard/forkyard/internal/sandbox/jail/jailtest"
 )
 
@@ -50,7 +51,7 @@ func TestReadsOfAClonesOriginalHoldUpNoneOfTheHostsProcesses(t *testing.T) {
 	check(t, err)
 	defer unix.Close(flag)
 
-	check(t, unix.Kill(y.env.ServerPID, unix.SIGSTOP))
+	check(t, proctest.Stop(y.env.ServerPID))
 	defer func() { check(t, unix.Kill(y.env.ServerPID, unix.SIGCONT)) }()
 	_, err = unix.Write(flag, []byte{1})
 	check(t, err)

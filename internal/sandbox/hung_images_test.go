@@ -8,6 +8,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/forkyard/forkyard/api"
+	"github.com/forkyard/forkyard/internal/proctest"
 	"github.com/forkyard/forkyard/internal/sandbox/health"
 )
 
@@ -30,7 +31,7 @@ func TestAHungImageServerLosesOnlyItsOwnSandboxes(t *testing.T) {
 			disk.Probe()
 		}
 	})
-	check(t, unix.Kill(server, unix.SIGSTOP))
+	check(t, proctest.Stop(server))
 	wake := time.AfterFunc(40*time.Second, func() { _ = unix.Kill(server, unix.SIGCONT) }) // which fails the test
 	defer wake.Stop()
 	_, err := served.exec(&api.ExecRequest{Script: "echo x | dd of=/db conv=notrunc,fsync"})

@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/forkyard/forkyard/api"
+	"github.com/forkyard/forkyard/internal/proctest"
 	"github.com/forkyard/forkyard/internal/sandbox/files"
 )
 
@@ -212,7 +213,7 @@ func TestTheTrialRestore(t *testing.T) {
 	t.Run("HangsNoCaptureAndBlamesNoProgram", func(t *testing.T) {
 		// The file server falls silent just as the trial begins.
 		silent := y.another(t, 1<<30, Config{AdmitTrial: func(uint64, bool) (func(), bool) {
-			return func() {}, unix.Kill(y.env.ServerPID, unix.SIGSTOP) == nil
+			return func() {}, proctest.Stop(y.env.ServerPID) == nil
 		}})
 		silent.silence = 8 * time.Second
 		b := silent.create(t, nil)
@@ -229,7 +230,7 @@ func TestTheTrialRestore(t *testing.T) {
 		var asked atomic.Int32
 		silent := y.another(t, 1<<30, Config{AdmitTrial: func(uint64, bool) (func(), bool) {
 			if asked.Add(1) == 2 { // once for the outline, and then for the trial
-				_ = unix.Kill(y.env.ServerPID, unix.SIGSTOP) // it is our child
+				_ = proctest.Stop(y.env.ServerPID) // it is our child
 				trying <- struct{}{}
 			}
 			return func() {}, true

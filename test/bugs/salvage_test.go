@@ -10,6 +10,7 @@ import (
 
 	"github.com/forkyard/forkyard/api"
 	"github.com/forkyard/forkyard/client"
+	"github.com/forkyard/forkyard/internal/proctest"
 	"github.com/forkyard/forkyard/internal/store/pack"
 	"github.com/forkyard/forkyard/test/clustertest"
 )
@@ -59,7 +60,7 @@ func TestASalvageFollowsAFence(t *testing.T) {
 				return err
 			}
 			warden := c.PID("host0")
-			check(t, syscall.Kill(warden, syscall.SIGSTOP))
+			check(t, proctest.Stop(warden))
 			defer syscall.Kill(warden, syscall.SIGCONT)
 			crash(t, c, "host0")
 			if _, err := box.Run(ctx, "true"); api.KindOf(err) != api.SandboxLost {

@@ -16,6 +16,7 @@ import (
 	"github.com/forkyard/forkyard/api"
 	"github.com/forkyard/forkyard/client"
 	"github.com/forkyard/forkyard/internal/ledger"
+	"github.com/forkyard/forkyard/internal/proctest"
 	"github.com/forkyard/forkyard/internal/wire"
 	"github.com/forkyard/forkyard/test/clustertest"
 )
@@ -51,7 +52,7 @@ func TestAHoldThatMeetsAnotherPausesCommitIsNotDropped(t *testing.T) {
 
 	box := must(c.Create(ctx, "base", client.Options{}))(t)
 	stopped, paused := make(chan error), make(chan error, 1)
-	onPack.Store(new(func() { stopped <- syscall.Kill(etcd, syscall.SIGSTOP) }))
+	onPack.Store(new(func() { stopped <- proctest.Stop(etcd) }))
 	go func() { paused <- box.Pause(ctx) }()
 	check(t, <-stopped)
 	time.Sleep(500 * time.Millisecond)

@@ -16,6 +16,7 @@ import (
 
 	"github.com/forkyard/forkyard/api"
 	"github.com/forkyard/forkyard/client"
+	"github.com/forkyard/forkyard/internal/proctest"
 	"github.com/forkyard/forkyard/test/clustertest"
 )
 
@@ -135,7 +136,7 @@ func TestRecoverNeedsProof(t *testing.T) {
 		box := must(c.Create(ctx, "base", client.Options{Host: "host0"}))(t)
 		snap := must(box.Snapshot(ctx))(t)
 		daemon := c.Part("host0", "daemon")
-		check(t, syscall.Kill(daemon, syscall.SIGSTOP))
+		check(t, proctest.Stop(daemon))
 		defer syscall.Kill(daemon, syscall.SIGCONT)
 		ctx, cancel := context.WithTimeout(ctx, time.Minute)
 		defer cancel()

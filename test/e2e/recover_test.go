@@ -15,6 +15,7 @@ import (
 
 	"github.com/forkyard/forkyard/api"
 	"github.com/forkyard/forkyard/client"
+	"github.com/forkyard/forkyard/internal/proctest"
 	"github.com/forkyard/forkyard/test/clustertest"
 )
 
@@ -233,7 +234,7 @@ func TestRecover(t *testing.T) {
 		box := create(t)
 		sh(t, box, "printf a >>/log")
 		daemon := c.Part("host0", "daemon")
-		check(t, syscall.Kill(daemon, syscall.SIGSTOP))
+		check(t, proctest.Stop(daemon))
 		defer syscall.Kill(daemon, syscall.SIGCONT)
 		open := make(chan error, 1)
 		go func() {
@@ -255,7 +256,7 @@ func TestRecover(t *testing.T) {
 		box := must(c.Create(ctx, "base", client.Options{Host: "host1"}))(t)
 		sh(t, box, "while :; do sleep 0.05; done >&- 2>&- &")
 		daemon := c.Part("host1", "daemon")
-		check(t, syscall.Kill(daemon, syscall.SIGSTOP))
+		check(t, proctest.Stop(daemon))
 		time.Sleep(4 * time.Second)
 		check(t, syscall.Kill(daemon, syscall.SIGCONT))
 		_, err := box.Read(ctx, "/etc/passwd")

@@ -13,6 +13,7 @@ import (
 
 	"github.com/forkyard/forkyard/api"
 	"github.com/forkyard/forkyard/client"
+	"github.com/forkyard/forkyard/internal/proctest"
 	"github.com/forkyard/forkyard/test/clustertest"
 )
 
@@ -79,7 +80,7 @@ func TestRetries(t *testing.T) {
 		listed := func() int { return len(must(c.ListSandboxes(ctx, labels))(t)) }
 		// Without lazyfs the child is recorded, but does not start.
 		files := c.Part("host0", "lazyfs")
-		syscall.Kill(files, syscall.SIGSTOP)
+		check(t, proctest.Stop(files))
 		impatient, giveUp := context.WithCancel(ctx)
 		failed := make(chan error)
 		go func() {

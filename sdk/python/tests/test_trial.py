@@ -3,10 +3,10 @@
 import asyncio
 import contextlib
 import os
-import signal
 from urllib.parse import urlsplit
 
 import pytest
+from bugs.rig import stopped
 from hosts import daemon_of
 
 from forkyard import Unavailable
@@ -111,13 +111,10 @@ async def test_time_spent_on_a_gateway_that_hangs_is_not_scored(trial, proxy, un
 async def test_time_that_a_cancelled_command_has_lost_is_not_scored(cluster, trial, under_way):
     task = await running(trial, "sleep 1000") if under_way else None
     daemon = daemon_of(cluster, (await trial.box.info()).host)
-    os.kill(daemon, signal.SIGSTOP)
-    try:
+    with stopped(daemon):
         task = task or asyncio.create_task(trial.exec("true"))
         await asyncio.sleep(2)
         await cancel(task)
-    finally:
-        os.kill(daemon, signal.SIGCONT)
     assert not await is_scored(trial)
 
 
