@@ -39,9 +39,11 @@ func TestRolesStartBesideAFullEtcdAndSayWhatItNeeds(t *testing.T) {
 	// A compaction frees pages, but the file keeps its size, and the quota counts the file.
 	must(admin.Compact(ctx, must(admin.Delete(ctx, "filler"))(t).Header.Revision, clientv3.WithCompactPhysical()))(t)
 	// The operator raises the quota a little and disarms the alarm, but does not defragment.
+	// etcd measures its file only at each commit, so that can be a MiB past the first quota.
+	raised := max(9<<20, must(admin.Status(ctx, s.etcd.Endpoints()[0]))(t).DbSize+512<<10)
 	admin.Close()
 	s.shutDown()
-	s.etcd = must(embedded.Start(ctx, embedded.Config{Dir: s.path("etcd"), NoSync: true, Quota: 9 << 20}))(t)
+	s.etcd = must(embedded.Start(ctx, embedded.Config{Dir: s.path("etcd"), NoSync: true, Quota: raised}))(t)
 	admin = must(clientv3.New(clientv3.Config{Endpoints: s.etcd.Endpoints(), Logger: zap.NewNop()}))(t)
 	defer admin.Close()
 	must(admin.AlarmDisarm(ctx, &clientv3.AlarmMember{Alarm: pb.AlarmType_NONE}))(t)
@@ -52,4 +54,20 @@ func TestRolesStartBesideAFullEtcdAndSayWhatItNeeds(t *testing.T) {
 	eventually(t, "the advice has gone", func() bool {
 		return !slices.ContainsFunc(s.status().Problems, func(problem string) bool { return strings.Contains(problem, "defrag") })
 	})
+}
+
+// As after an operator has disarmed the alarm, and has neither defragmented nor raised the quota.
+func TestAGatewayStartsThoughItsFirstWriteRaisesEtcdsAlarm(t *testing.T) {
+	t.Parallel()
+	s, ctx := newSite(t), t.Context()
+	s.startJanitor("store")
+	must(s.run("gc"))(t)
+	admin := must(clientv3.New(clientv3.Config{Endpoints: s.etcd.Endpoints(), Logger: zap.NewNop()}))(t)
+	must(admin.Put(ctx, "filler", strings.Repeat("x", 1<<20)))(t)
+	admin.Close()
+	s.shutDown()
+	s.etcd = must(embedded.Start(ctx, embedded.Config{Dir: s.path("etcd"), NoSync: true, Quota: 1 << 20}))(t)
+
+	s.startGateway("gateway")
+	awaitHealth(t, s.url, http.StatusServiceUnavailable, "NOSPACE")
 }
