@@ -27,16 +27,22 @@ const (
 func (l *Ledger) AnnounceGateway(ctx context.Context, address string, ips []string) error {
 	build := fmt.Sprint(version.String(), levelSeparator, level.Top)
 	value := []byte(strings.Join(append([]string{build}, ips...), " "))
-	// An etcd at its quota takes no announcement until it has room. The gateway serves meanwhile, so that `status` can say why.
-	l.Space.measureSpace(ctx)
 	var seen map[int64]time.Time
 	var err error
 	var delay time.Duration
-	if l.Space.CheckQuota() == nil {
-		if seen, err = l.announce(ctx, address, value, nil); err != nil {
+	// An etcd at its quota takes no announcement until it has room. The gateway serves meanwhile, so that `status` can say why.
+	// The announcement may itself be the write that raises the alarm.
+	for l.Space.measureSpace(ctx); l.Space.CheckQuota() == nil; l.Space.measureSpace(ctx) {
+		try, cancel := context.WithTimeout(ctx, ShortTerm)
+		seen, err = l.announce(try, address, value, nil)
+		late := try.Err() != nil && ctx.Err() == nil
+		cancel()
+		if err == nil {
+			delay = announceEvery
+			break
+		} else if !late {
 			return err
 		}
-		delay = announceEvery
 	}
 	go func() {
 		for ; sleep(ctx, delay) == nil; delay = announceEvery {

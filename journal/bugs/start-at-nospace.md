@@ -18,3 +18,13 @@ Janitors ask every member for its size every 5 s, and report a file above five s
 | Ask every member in each role's own measurement | That runs twice a second in every gateway and busy host, and a frozen member would delay it. |
 
 **Tests.** `TestRolesStartBesideAFullEtcdAndSayWhatItNeeds` failed without the fix, at the gateway's start. `TestAJanitorThatStartsBesideAFullEtcdCompactsIt` runs in simulated time.
+
+## When the announcement raises the alarm
+**Found by** CI on 5d4a079e, where the first of those tests waited a minute for a gateway. The code was the same in 8c5bf625.
+
+**Cause.** A gateway asked once whether the alarm was raised, and then repeated its announcement for ever. But etcd raises the alarm only when it refuses a write.
+So a gateway never started if its own was the first, as after an operator has disarmed the alarm without defragmenting, or if that one question went unanswered for a second.
+
+**Fix.** It asks again after each 5 s in which etcd has not taken the announcement. That costs nothing otherwise.
+
+**Test.** `TestAGatewayStartsThoughItsFirstWriteRaisesEtcdsAlarm`.
