@@ -9,6 +9,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 
 	"github.com/dustin/go-humanize"
 	"golang.org/x/sys/unix"
@@ -38,7 +39,10 @@ func openDirectory(name string) (*directory, error) {
 		return nil, err
 	}
 	d := &directory{file}
-	if err := d.claim(); err != nil {
+	if err = d.claim(); err == nil {
+		err = d.refuseLinks()
+	}
+	if err != nil {
 		return nil, errors.Join(err, file.Close())
 	}
 	return d, nil
@@ -62,6 +66,21 @@ func (d *directory) claim() error {
 		return err
 	}
 	return d.file.Sync()
+}
+
+// refuseLinks keeps a backup from overwriting or deleting anything outside its directory.
+func (d *directory) refuseLinks() error {
+	return fs.WalkDir(os.DirFS(d.file.Name()), ".", func(name string, entry fs.DirEntry, err error) error {
+		switch {
+		case err != nil:
+			return err
+		case entry.Type() == fs.ModeSymlink:
+			return fmt.Errorf("%s is a symbolic link, which a backup does not follow: remove it, or name a new directory", d.path(name))
+		case entry.IsDir() && name != "." && name != storeDir && !strings.HasPrefix(name, storeDir+"/"):
+			return fs.SkipDir
+		}
+		return nil
+	})
 }
 
 func (d *directory) path(name string) string { return filepath.Join(d.file.Name(), name) }

@@ -38,7 +38,7 @@ func exportCommand() *cobra.Command {
 		} else if args[1] == "-" {
 			return export.Write(s.out, spec)
 		}
-		file, err := os.Create(args[1])
+		file, err := os.OpenFile(args[1], os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600) // its variables may be secrets
 		if err != nil {
 			return err
 		}

@@ -39,6 +39,8 @@ type Config struct {
 	Login kv.Login
 	// Provisional makes a new cluster wait for Found.
 	Provisional bool
+	// isCopy is set by OpenCopy.
+	isCopy bool
 }
 
 // Ledger holds one cluster's records. It is safe for concurrent use. Its parts share its connection, and none calls back into it.
@@ -103,6 +105,11 @@ func OpenStore(ctx context.Context, store kv.Store) (*Ledger, error) {
 	return open(ctx, store, Config{})
 }
 
+// OpenCopy is OpenStore for a backup's copy of etcd, which takes no writes. It leaves the level as it is, however low.
+func OpenCopy(ctx context.Context, store kv.Store) (*Ledger, error) {
+	return open(ctx, store, Config{isCopy: true})
+}
+
 func open(ctx context.Context, store kv.Store, config Config) (*Ledger, error) {
 	l := newLedger(store)
 	members, several := store.(kv.Cluster)
@@ -134,6 +141,9 @@ func open(ctx context.Context, store kv.Store, config Config) (*Ledger, error) {
 	}
 	if l.conn.lone = len(config.Endpoints) == 1; several {
 		members.Expect(clusterKey, func(value []byte) bool { id, _ := decodeCluster(kv.Pair{Value: value}); return id == l.conn.cluster })
+	}
+	if config.isCopy {
+		return l, nil
 	}
 	if err := l.raiseToOldest(ctx); err != nil {
 		return nil, errors.Join(err, l.Close())

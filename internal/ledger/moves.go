@@ -65,7 +65,7 @@ func (s *Sandbox) MayHaveUndone(taken time.Time) bool {
 // Rollback returns it to a snapshot, which must be among the commit's holders.
 func (s *Sandbox) Rollback(to *Snapshot, key string) {
 	s.Root, s.Running, s.Needs, s.Line = to.Root, to.Root.Packs, to.Needs, to.ID
-	s.Saved = &api.Saved{Snapshot: to.ID, Digest: to.Root.Digest().String(), At: timestamppb.New(to.Created)}
+	s.Saved = &api.Saved{Snapshot: to.ID, Digest: to.Root.Digest().String(), At: timestamppb.New(to.Created), Untried: to.Untried}
 	s.Generation, s.OpenFileBytes, s.FromBackup = s.Generation+1, 0, false
 	s.NoteRollback(key)
 }

@@ -10,6 +10,7 @@ before=$(forkyard exec "$box" -- "$list")
 forkyard pause "$box"
 held=$(forkyard status --quick --json | json 'j["sandboxes"]')
 forkyard export "$box" whole.tar --tag team/task:v1
+is "$(stat -c %a whole.tar)" 600
 is "$(forkyard inspect "$box" | json 'j["state"]')" paused
 is "$(forkyard status --quick --json | json 'j["sandboxes"]')" "$held"
 is "$(tar -xOf whole.tar manifest.json | json 'j[0]["RepoTags"][0], len(j[0]["Layers"])')" "team/task:v1 1"

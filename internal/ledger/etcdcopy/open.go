@@ -9,6 +9,7 @@ import (
 	"io"
 	"maps"
 	"os"
+	"runtime/debug"
 	"slices"
 
 	"go.etcd.io/bbolt"
@@ -27,15 +28,30 @@ func Open(ctx context.Context, file string) (*ledger.Ledger, error) {
 	if err := verifyChecksum(file); err != nil {
 		return nil, err
 	}
-	s, err := loadSnapshot(file)
+	var s *savedEtcd
+	err := unlessDamaged(func() (err error) {
+		s, err = loadSnapshot(file)
+		return err
+	})
 	if err != nil {
 		return nil, fmt.Errorf("reading %s: %w", file, err)
 	}
-	records, err := ledger.OpenStore(ctx, s)
+	records, err := ledger.OpenCopy(ctx, s)
 	if errors.Is(err, kv.ErrRejected) || err == nil && records.Provisional() { // the ledger tries to start a cluster in an empty etcd
 		return nil, errors.New("etcd holds no cluster: check --etcd")
 	}
 	return records, err
+}
+
+// unlessDamaged returns an error where bbolt, which trusts its file, would end the process. etcd's checksum also covers a database that was damaged already.
+func unlessDamaged(read func() error) (err error) {
+	defer debug.SetPanicOnFault(debug.SetPanicOnFault(true))
+	defer func() {
+		if why := recover(); why != nil {
+			err = fmt.Errorf("the database is damaged: %v", why)
+		}
+	}()
+	return read()
 }
 
 // verifyChecksum compares the file with the SHA-256 at its end, as `etcdutl snapshot restore` will.

@@ -60,7 +60,11 @@ func (l *Lock) saveFrom(ctx context.Context, member clientv3.Config, file string
 	if _, err := snapshot.SaveWithVersion(ctx, zap.NewNop(), member, file); err != nil {
 		return err
 	}
-	rev, err := lastRevision(file)
+	var rev int64
+	err = unlessDamaged(func() (err error) {
+		rev, err = lastRevision(file)
+		return err
+	})
 	if err == nil && rev < l.rev {
 		return errBehind
 	}

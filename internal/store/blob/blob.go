@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"regexp"
 	"strings"
 	"time"
 )
@@ -70,9 +71,14 @@ func Open(ctx context.Context, url string) (Store, error) {
 	return openDir(strings.TrimPrefix(url, "file://"))
 }
 
+// mistypedURL matches what begins like a bucket's URL, or has a key and its secret where no path has begun.
+var mistypedURL = regexp.MustCompile(`(?i)^\s*(s3:|s3//|[^./].*:.*@)`)
+
 // CheckURL says what is wrong with the form of a store's URL. It asks no server.
 func CheckURL(url string) (err error) {
 	switch scheme, rest, found := strings.Cut(url, "://"); {
+	case scheme != "s3" && scheme != "file" && mistypedURL.MatchString(url): // it is not quoted, as it may hold a secret
+		err = errors.New("the store is neither a directory nor s3://KEY:SECRET@HOST:PORT/BUCKET; begin a directory of such a name with ./")
 	case !found || scheme == "file":
 	case scheme == "s3":
 		_, err = parseS3(rest)
