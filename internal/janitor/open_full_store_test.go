@@ -6,7 +6,6 @@ import (
 	"testing"
 
 	"github.com/forkyard/forkyard/api"
-	"github.com/forkyard/forkyard/internal/knownbug"
 	"github.com/forkyard/forkyard/internal/ledger/kv/kvtest"
 )
 
@@ -23,10 +22,8 @@ func (b *brimming) Put(ctx context.Context, name string, data []byte) error {
 	return b.bucket.Put(ctx, name, data)
 }
 
+// OW-9.
 func TestAFullStoreCanBeTakenOver(t *testing.T) {
-	if knownbug.Shows(t, "OW-9", `no space left on device`) {
-		return
-	}
 	memory, store := kvtest.New(), &brimming{bucket: newBucket()}
 	etcd := kvtest.NewSwappable(memory)
 	y := newYard(t, etcd, store)

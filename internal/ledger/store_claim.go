@@ -7,13 +7,15 @@ import (
 	"errors"
 	"time"
 
+	"github.com/forkyard/forkyard/internal/level"
 	"github.com/forkyard/forkyard/internal/store/blob"
 )
 
 // A backup of etcd may be restored beside the cluster that it was taken from, as in a drill. Whatever it wrote to their common
 // store would end that cluster's sandboxes, and its collections would take their packs. Nothing tells a cluster that has gone from
 // one that is only silent, so it makes no mark until its operator says so. Even then it first puts a claim there, and waits for a janitor of an
-// earlier era to object.
+// earlier era to object. A full store takes only empty objects. From level 5 a janitor answers an empty claim by deleting it,
+// unless its own cluster has been restored and is waiting for that store too.
 const (
 	// ClaimName is that of the claim's object. It holds an era, and at a cold start the claimant too (cold_start.go).
 	ClaimName     = "claim"
@@ -41,7 +43,11 @@ func (l *Ledger) TakeOver(m StoreMark) { l.Guard.takenEra.Store(m.Era()) }
 func (l *Ledger) ClaimStore(ctx context.Context, store blob.Store, m StoreMark) error {
 	before, err := getIfAny(ctx, store, objectionName)
 	for round := 0; round < claimRounds && err == nil; round++ {
-		if err := errors.Join(store.Put(ctx, ClaimName, binary.AppendUvarint(nil, m.Era())), sleep(ctx, ClaimInterval)); err != nil {
+		err := store.Put(ctx, ClaimName, binary.AppendUvarint(nil, m.Era()))
+		if blob.IsFull(err) && l.Level() >= level.Five {
+			return claimFullStore(ctx, store)
+		}
+		if err := errors.Join(err, sleep(ctx, ClaimInterval)); err != nil {
 			return err
 		}
 		objection, err := getIfAny(ctx, store, objectionName)
@@ -58,10 +64,24 @@ func (l *Ledger) ClaimStore(ctx context.Context, store blob.Store, m StoreMark) 
 	return store.Delete(ctx, ClaimName)
 }
 
+func claimFullStore(ctx context.Context, store blob.Store) error {
+	if err := errors.Join(store.Put(ctx, ClaimName, nil), sleep(ctx, claimRounds*ClaimInterval)); err != nil {
+		return err
+	}
+	if _, err := store.Get(ctx, ClaimName, 0, blob.ToEnd); errors.Is(err, blob.ErrNotFound) {
+		return ErrObjected
+	} else if err != nil {
+		return err
+	}
+	return store.Delete(ctx, ClaimName)
+}
+
 // ObjectToClaim answers a claim on the store by a later era or another etcd, and reports whether there was one.
 func (l *Ledger) ObjectToClaim(ctx context.Context, store blob.Store) (bool, error) {
-	claim, err := getIfAny(ctx, store, ClaimName)
-	if err != nil || claim == nil {
+	claim, err := store.Get(ctx, ClaimName, 0, blob.ToEnd)
+	if errors.Is(err, blob.ErrNotFound) {
+		return false, nil
+	} else if err != nil {
 		return false, err
 	}
 	era, claimant := decodeClaim(claim)
@@ -70,7 +90,10 @@ func (l *Ledger) ObjectToClaim(ctx context.Context, store blob.Store) (bool, err
 	}
 	asking, cancel := context.WithTimeout(ctx, ClaimInterval)
 	defer cancel()
-	_, err = l.Guard.GetStoreMark(asking) // a cluster whose etcd is silent still needs its store
+	m, err := l.Guard.GetStoreMark(asking) // a cluster whose etcd is silent still needs its store
+	if len(claim) == 0 && (err != nil || !m.Unclaimed()) {
+		return true, store.Delete(ctx, ClaimName)
+	}
 	if own := l.Guard.era.Load(); own == nil || *own >= era {
 		return false, err
 	}
