@@ -88,8 +88,9 @@ func needsRepause(s *ledger.Sandbox, req *api.BatchRequest) bool {
 }
 
 func (r *repauses) commit(ctx context.Context, req *api.BatchRequest, records []*ledger.Sandbox) (changed []*ledger.Sandbox, outcomes []*api.Outcome) {
-	commits := make([]ledger.Commit, len(records))
+	commits, onlyKey := make([]ledger.Commit, len(records)), make([]bool, len(records))
 	for i, record := range records {
+		onlyKey[i] = !record.Displaced && (record.OnHold || !req.Hold)
 		if record.Displaced {
 			record.AskedAt = time.Now()
 		}
@@ -103,8 +104,10 @@ func (r *repauses) commit(ctx context.Context, req *api.BatchRequest, records []
 			changed = append(changed, record)
 			continue
 		}
-		if errors.Is(err, ledger.ErrFull) { // there was only its key to write
+		if errors.Is(err, ledger.ErrFull) && onlyKey[i] {
 			err = nil
+		} else if errors.Is(err, ledger.ErrFull) { // its caller asks again
+			err = api.Errorf(api.Unavailable, "%v", err)
 		}
 		outcomes = append(outcomes, &api.Outcome{Id: record.ID, Generation: record.Generation, Revision: record.Rev, Failure: ledger.FailureOf(err)})
 	}

@@ -15,18 +15,20 @@ import (
 
 // At its quota etcd refuses every write, renewals and our deletions too, so all hosts freeze. And each change to a record
 // keeps another version of it in etcd's history, for minutes. So new or larger records are refused above a third of the quota,
-// and other changes above two thirds. The last third is for pausing everything.
+// and other changes above two thirds. The last third is for pausing everything. A hold of what a drain has just paused would
+// write those records once more, and loses nothing by waiting: it is refused above five sixths, where a janitor is compacting (relief.go).
 //
 // Every record is written by Commit or Fork, which enforce that. What a commit may use follows from what it does to its
 // records, and not from who asks (journal/bugs/full-etcd.md). The checks here only let callers refuse before any work.
 
-// A need says up to how many thirds of the quota a change is made.
+// A need says up to how many sixths of the quota a change is made.
 type need int64
 
 const (
-	newRecords need = 1 + iota
-	rewrites
-	always
+	newRecords need = 2
+	rewrites   need = 4
+	repauses   need = 5
+	always     need = 6
 )
 
 const (
@@ -41,9 +43,15 @@ const (
 func (c *Commit) need() need {
 	least := always
 	for _, r := range c.Put {
-		if s, ok := r.(*Sandbox); r.revision() == 0 || ok && !s.mustChange() && s.grows() {
+		switch s, ok := r.(*Sandbox); {
+		case r.revision() == 0:
 			least = newRecords
-		} else if !ok || !s.mustChange() {
+		case ok && s.mustChange():
+		case ok && s.Paused() && (s.was.Displaced && !s.Displaced || s.OnHold && !s.was.OnHold):
+			least = min(least, repauses)
+		case ok && s.grows():
+			least = newRecords
+		default:
 			least = min(least, rewrites)
 		}
 	}
@@ -54,7 +62,7 @@ func (c *Commit) need() need {
 // can happen to a sandbox twice without a claim between, which can be refused.
 func (s *Sandbox) mustChange() bool {
 	was := s.was
-	return s.Paused() && (!was.Paused() || was.Displaced && !s.Displaced || s.OnHold && !was.OnHold) ||
+	return s.Paused() && !was.Paused() ||
 		s.Failed != nil && was.Failed == nil || s.Destroyed && !was.Destroyed || was.Starting && !s.Starting ||
 		was.Failed.GetSalvage().GetBy() != "" && s.Failed.GetSalvage() != nil && s.Failed.Salvage.By == ""
 }
@@ -194,7 +202,7 @@ func (sp *Space) refusalLocked(bytes int64, n need) error {
 	case n == always:
 	case sp.seen.Spent:
 		return errNoSpace
-	case sp.seen.Quota > 0 && wanted > sp.seen.Quota/3*int64(n):
+	case sp.seen.Quota > 0 && wanted > sp.seen.Quota/6*int64(n):
 		return fmt.Errorf("%w: etcd would hold %d of its %d MiB, and must keep space for pauses; delete sandboxes or snapshots, give them smaller labels and variables, or wait some minutes for its history to be compacted",
 			ErrFull, wanted>>20, sp.seen.Quota>>20)
 	}

@@ -1,5 +1,3 @@
-//go:build known
-
 package ledger
 
 import (
@@ -12,7 +10,6 @@ import (
 	"time"
 
 	"github.com/forkyard/forkyard/api"
-	"github.com/forkyard/forkyard/internal/knownbug"
 	"github.com/forkyard/forkyard/internal/ledger/kv"
 	"github.com/forkyard/forkyard/internal/ledger/kv/kvtest"
 	"github.com/forkyard/forkyard/internal/store/pack"
@@ -39,10 +36,8 @@ func (f *filling) Txn(ctx context.Context, txn kv.Txn) (kv.Result, error) {
 	return f.Store.Txn(ctx, txn)
 }
 
+// RK-4.
 func TestADrainAndAHoldFitEtcdsQuota(t *testing.T) {
-	if knownbug.Shows(t, "RK-4", `etcd is past its quota`) {
-		return
-	}
 	synctest.Test(t, func(t *testing.T) {
 		etcd := &filling{Store: kvtest.New()}
 		f := setUpOn(t, etcd)
