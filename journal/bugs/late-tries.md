@@ -79,4 +79,5 @@ One more round trip falls on a Python client's first call, on a call after 150 s
 - **Within a ticket's life, a delayed retry can still pause or resume a sandbox,** which loses nothing. It takes a call that was answered without its key being recorded:
   - a pause or a resume that changed nothing above two thirds of etcd's quota, or that failed there;
   - a resume that was `Incompatible`, or a call that could not resume its sandbox;
-  - a gateway's own held-up call to one host, after another has refused.
+  - a gateway's own held-up call to one host, after another has refused;
+  - a hold whose sandbox was lost before its pause, and has been resumed since. Its new host never had the hold, and so spends no key (`BUG_LATE_TRY_AFTER_A_LOSS` in `test/model/holds.pml`; it was not run on a cluster).

@@ -1,5 +1,5 @@
 #!/bin/bash
-# Checks the models of rules 1-5, of leases, of marks, of a store that goes back, of a cold start and of expiry exhaustively, and that each broken
+# Checks the models of rules 1-5, of leases, of marks, of a store that goes back, of a cold start, of holds and of expiry exhaustively, and that each broken
 # variant of them fails. Needs spin and gcc.
 set -euo pipefail
 models=$(realpath "$(dirname "$0")")
