@@ -11,15 +11,17 @@ import (
 	"github.com/forkyard/forkyard/api"
 	"github.com/forkyard/forkyard/client"
 	"github.com/forkyard/forkyard/internal/level"
+	"github.com/forkyard/forkyard/internal/sandbox/jail/jailtest"
 	"github.com/forkyard/forkyard/test/clustertest"
 )
 
 // useEverything makes the calls that can store a field which an earlier release lacks. Add one for each new field.
-// It leaves box paused, with a command that has yet to end.
+// It leaves box paused, with a command that has yet to end, and restarts the cluster.
 func useEverything(t *testing.T, c *clustertest.Cluster, box *client.Sandbox) {
 	ctx := t.Context()
 	useDocker(t, c)
 	useContainers(t, c)
+	useTheOutside(t, c)
 	named, err := c.Create(ctx, "base", client.Options{Spec: &api.Spec{RunOptions: &api.RunOptions{Hostname: "named"}}, Queue: patience})
 	if err == nil {
 		check(t, named.Pause(ctx))
@@ -50,6 +52,20 @@ until [ $(ls / | grep -c ^filled) = 2 ]; do sleep 0.01; done`)
 	check(t, err)
 	_, err = c.Pause(ctx, client.Batch{Sandboxes: append(children[:2], box)})
 	check(t, err)
+	restartAs(c, thisBuild) // a host that stops leaves its name
+}
+
+// useTheOutside leaves a snapshot of a program that has a connection to the outside.
+func useTheOutside(t *testing.T, c *clustertest.Cluster) {
+	box, err := c.Create(t.Context(), "base", client.Options{Spec: &api.Spec{Network: &api.Network{Allow: []string{jailtest.ServerAddr}}}, Queue: patience})
+	check(t, err)
+	sh(t, box, "exec 3<>/dev/tcp/"+jailtest.ServerAddr+"/7 && echo >&3 && read <&3 && { sleep 1h &>/dev/null & }")
+	snapshot, err := box.Snapshot(t.Context())
+	check(t, err)
+	if len(snapshot.Info.OutsideConnections) == 0 {
+		t.Error("the snapshot has no outside connection")
+	}
+	check(t, box.Destroy(t.Context()))
 }
 
 // useContainers leaves a paused sandbox in which a container has ended, if the cluster's level allows that.
@@ -69,6 +85,10 @@ func TestAnUpgradeCanBeUndoneUntilTheLevelIsRaised(t *testing.T) { testUndo(t, r
 func TestAnUpgradeFromLevelThreeCanBeUndone(t *testing.T) { testUndo(t, levelThreeBuild) }
 
 func testUndo(t *testing.T, commit string) {
+	if ranIsolated(t, commit) {
+		return
+	}
+	jailtest.StartOutside(t)
 	c := startAs(t, commit, "--hosts", "1")
 	box := startCounter(t, c.Client, "")
 	count := 0
@@ -101,7 +121,13 @@ func testUndo(t *testing.T, commit string) {
 	awaitTopLevel(t, c)
 	resume()
 	useEverything(t, c, box)
-	t.Logf("level %d has added %v", level.Top, storedBeyond(t, c, levelAfter(commit)))
+	added := storedBeyond(t, c, levelAfter(commit))
+	t.Logf("level %d has added %v", level.Top, added)
+	for _, what := range []string{"forkyard.ledger.v1.Snapshot.outside_connections", "the key fy/departed/"} {
+		if !slices.Contains(added, what) {
+			t.Errorf("no call has stored %s", what)
+		}
+	}
 	resume()
 	expectWhole(t, c.Client)
 }
