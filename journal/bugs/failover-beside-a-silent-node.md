@@ -9,4 +9,4 @@ afa1f0ce took 18.6 and 12.3 s. Two rounds each do not show whether it is better.
 
 **Fix.** None has been tried.
 
-**Test.** It has none.
+**Test.** `test_a_failover_is_in_time_though_a_storage_node_goes_silent` is marked as expected to fail, under `make known`. Its store withholds packs for 9.5 s, in place of Ceph. The failover was in time when the trainer had called before the node went silent, as the next host then fetches ahead.

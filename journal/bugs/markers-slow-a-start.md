@@ -8,4 +8,4 @@
 
 **What a fix needs.** None has been tried. Witnesses could be deleted by their version ids, or lie beneath a prefix that moves on with the mark.
 
-**Test.** None, as it needs that many markers in a real store.
+**Test.** `TestSavesLeaveFewDeleteMarkersWhereAStartingHostLists` is marked as expected to fail. It counts the markers, as only a real store can show the time.

@@ -1,6 +1,6 @@
 # A program under ThreadSanitizer cannot be saved with a System V segment
 
-**Status.** Fixed for a segment that is attached whole, and its test passes: [unread-input.md](../unread-input.md). One that `mprotect` or `munmap` has split is still refused under the sanitizer. What follows is the record up to then.
+**Status.** Fixed for a segment that is attached whole, and its test passes: [unread-input.md](../unread-input.md). One that `mprotect` or `munmap` has split is still refused under the sanitizer, for which `test_a_program_under_thread_sanitizer_can_be_paused_with_a_split_segment` is marked as expected to fail. What follows is the record up to then.
 
 **Ids:** GC-1. An independent check found it. It breaks P12 and P9.
 
