@@ -16,5 +16,5 @@ If the new one uses only numbers that the old gives up or that the tree lacks, i
 A host commits the result as a snapshot, with its sources as holders (rule 3), and the fork goes on from that as from any other. So the collector and the fork's transaction did not change.
 Its id is a hash of the sources' digests, so forks with the same grafts share it. It expires in ten minutes.
 
-The source's processes run on. Their files are opened again by path, so a graft that removes one, or changes a mapped one, is refused by name.
+The source's processes run on. Their files are opened again by path, so one that a graft removes is [saved as a deleted file](bugs/graft-refuses-removed-files.md).
 Grafting a tree into itself doubles the highest number. Past 2^28 that is refused.

@@ -5,9 +5,7 @@ import (
 	"context"
 	"errors"
 	"slices"
-	"strings"
 
-	"golang.org/x/sys/unix"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/forkyard/forkyard/api"
@@ -41,12 +39,12 @@ func Graft(ctx context.Context, at level.Level, r snapshot.Reader, sink pack.Sin
 	if g.containers, err = containersOf(state, Options{Spec: all[0].Spec}); err != nil {
 		return nil, err
 	}
-	if g.inUse, err = process.PathsInUse(state.Processes, g.containers.pathOnDisk); err == nil {
-		err = g.addAll(ctx, grafts, all[1:])
-	}
-	var heard bool
-	if err == nil {
+	var heard, kept bool
+	if err = g.addAll(ctx, grafts, all[1:]); err == nil {
 		heard, err = g.tellWatchers(ctx, state, manifest.Files)
+	}
+	if err == nil {
+		kept, err = g.keepRemovedFiles(ctx, manifest, state)
 	}
 	if err == nil {
 		err = noteGraftsLeftImage(ctx, r, state, grafts, sources)
@@ -57,7 +55,7 @@ func Graft(ctx context.Context, at level.Level, r snapshot.Reader, sink pack.Sin
 	if state.Disk != nil {
 		state.Disk.graft(g.files.DataBytes() - manifest.Files.DataBytes())
 	}
-	if err == nil && (state.Version != 0 || heard) {
+	if err == nil && (state.Version != 0 || heard || kept) {
 		manifest.State, err = proto.MarshalOptions{Deterministic: true}.Marshal(state)
 	}
 	if err == nil {
@@ -74,7 +72,7 @@ func Graft(ctx context.Context, at level.Level, r snapshot.Reader, sink pack.Sin
 type grafter struct {
 	reader snapshot.Reader
 	sink   pack.Sink
-	inUse  map[string]process.Use
+	placed []placedGraft
 	files  snapshot.Tree
 	// rollout is the first source that keeps its numbers. No other graft gets those that it has above shared.
 	rollout snapshot.Tree
@@ -91,6 +89,14 @@ type placedGraft struct {
 }
 
 func (p placedGraft) staysInPlace() bool { return p.at == p.from }
+
+// numbersFrom returns the source's files, unless their numbers say nothing of those at the graft's path.
+func (p placedGraft) numbersFrom() snapshot.Tree {
+	if !p.staysInPlace() {
+		return snapshot.Tree{}
+	}
+	return p.tree
+}
 
 func (g *grafter) place(ctx context.Context, graft *api.Graft, source Source) (placedGraft, error) {
 	manifest, err := snapshot.Open(ctx, g.reader, source.Root)
@@ -135,17 +141,14 @@ func (g *grafter) add(ctx context.Context, graft placedGraft) error {
 	case entry == nil && graft.SourcePath != "":
 		err = api.Errorf(api.NotFound, "%s has no %s", graft.GetSnapshot()+graft.GetImage(), graft.SourcePath)
 	case !graft.staysInPlace():
-		from = snapshot.Tree{} // its numbers say nothing of this path's
 		g.files, err = snapshot.Graft(ctx, g.reader, g.sink, before, graft.at, entry)
 	case from.Hash() == g.rollout.Hash():
 		g.files, err = snapshot.Replace(ctx, g.reader, g.sink, before, graft.at, entry, g.shared)
 	default:
 		g.files, err = snapshot.Replace(ctx, g.reader, g.sink, before, graft.at, entry, before.MaxIno())
 	}
-	if err != nil {
-		return err
-	}
-	return g.checkInUse(ctx, graft.at, before, from)
+	g.placed = append(g.placed, graft)
+	return err
 }
 
 // tellWatchers gives the processes the inotify events of the change from before, and reports whether there are any.
@@ -155,35 +158,6 @@ func (g *grafter) tellWatchers(ctx context.Context, state *State, before snapsho
 		state.Processes = told
 	}
 	return told != nil, err
-}
-
-// checkInUse refuses a graft after which a process would have lost a file, hold another in its place, or run on a mix of two files' pages.
-func (g *grafter) checkInUse(ctx context.Context, at string, before, from snapshot.Tree) error {
-	for path, use := range g.inUse {
-		if !use.Held || !strings.HasPrefix(path+"/", at+"/") {
-			continue
-		}
-		was, errWas := snapshot.Find(ctx, g.reader, before, path)
-		source, errSource := snapshot.Find(ctx, g.reader, from, path)
-		is, err := snapshot.Find(ctx, g.reader, g.files, path)
-		if err = cmp.Or(errWas, errSource, err); err != nil {
-			return err
-		}
-		if was != nil && (is == nil || !standsFor(is, was, cmp.Or(source, is), use)) {
-			return api.Errorf(api.Invalid, "the graft at %s would remove or change %q, which a process is using; fork a snapshot without that process", at, path)
-		}
-	}
-	return nil
-}
-
-// standsFor reports whether a process that held was may go on with is, which was made of source. A directory is known by its path.
-// A writer needs the very number, or SQLite would take its database for a moved one.
-func standsFor(is, was, source *snapshot.Entry, use process.Use) bool {
-	kind, sameBytes := was.Mode&unix.S_IFMT, is.Data.Hash() == was.Data.Hash()
-	if is.Mode&unix.S_IFMT != kind || use.Mapped && !sameBytes {
-		return false
-	}
-	return kind == unix.S_IFDIR || is.Ino == was.Ino || !use.Written && (sameBytes || source.Ino == was.Ino)
 }
 
 // TryGraft restores grafted on trial (rule 10), and refuses it if that fails where onto, from which it was made, does not.

@@ -5,7 +5,6 @@ import (
 	"testing"
 
 	"github.com/forkyard/forkyard/api"
-	"github.com/forkyard/forkyard/internal/knownbug"
 	"github.com/forkyard/forkyard/internal/level"
 	"github.com/forkyard/forkyard/internal/store/snapshot"
 )
@@ -75,16 +74,4 @@ func TestWatchersHearOfGraftedFiles(t *testing.T) {
 			t.Errorf("it heard last of %q", got[max(0, len(got)-100):])
 		}
 	})
-}
-
-func TestARolloutThatHasRemovedAServersLogIsGraded(t *testing.T) {
-	if knownbug.Shows(t, "USR-3", `which a process is using`) {
-		return
-	}
-	y := newYard(t)
-	parent := y.create(t, nil)
-	parent.sh("mkdir /repo; sleep 1000 >/repo/log 2>&1 & until [ -e /repo/log ]; do sleep 0.01; done")
-	task := parent.snapshot()
-	parent.sh("rm /repo/log; echo right >/repo/answer")
-	equal(t, y.graftOnto(t, task, parent.snapshot(), &api.Graft{Path: "/repo"}).sh("cat /repo/*; pgrep -c sleep"), "right\n1\n")
 }

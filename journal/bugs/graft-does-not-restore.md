@@ -12,6 +12,6 @@
 
 **Fix.** A graft onto processes is restored on trial. If that fails, the snapshot is tried without it, and if that passes the fork is `Invalid`. As for any capture, it goes untried on a host with no room, or one that cannot run the snapshot.
 
-**Test.** `test_a_graft_that_cannot_be_restored_is_no_fault_of_the_cluster` failed in its three forms without the fix.
+**Test.** `test_a_graft_that_cannot_be_restored_is_no_fault_of_the_cluster` failed in its three forms without the fix. The first two [are now graded](graft-refuses-removed-files.md).
 
 **Cost.** One more restore for each new graft onto a snapshot with processes.

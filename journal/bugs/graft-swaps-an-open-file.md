@@ -10,7 +10,7 @@
 
 **Cause.** `checkInUse` took any file of the same type at a path for the same file, and a restore opens by path.
 
-**Fix.** It compares inode numbers too, which a graft [now keeps](graft-renumbers.md), and the fork is `Invalid`. A directory is still known by its path.
+**Fix.** It compares inode numbers too, which a graft [now keeps](graft-renumbers.md), and the fork was `Invalid`. The process now [keeps the old file](graft-refuses-removed-files.md). A directory is still known by its path.
 
 **Test.** `test_a_descriptor_is_not_handed_to_another_file` failed without the fix.
 

@@ -1,6 +1,6 @@
 # Watchers heard nothing of a rollout's files, or had its grade refused
 
-**Ids.** USR-2, and USR-3, which is **open** for a file that a process has open (class D). **Found by** the independent check of 8c5bf625.
+**Ids.** USR-2 and USR-3. [Files that a process has open](graft-refuses-removed-files.md) were fixed later. **Found by** the independent check of 8c5bf625.
 
 **How it showed.** A task's snapshot had watchman, Gradle's daemon, Vite or Flask's reloader running. `grade` then tested the old code, and gave a right solution 0 with no error.
 If the rollout had replaced a watched file, as `sed -i` and git do, `grade` was `Invalid`.
@@ -15,7 +15,6 @@ If the rollout had replaced a watched file, as `sed -i` and git do, `grade` was 
 **Cost.** The graft reads the changed directories that are watched, or lead to a watch. Each start of its fork fills a queue that has events, as for any unread ones. The check of 89f67628 timed that on a busy machine (XDI-2). With 6,000 new files in a watched directory, a grade took 0.8 to 1.6 s for each queue, and 14 s at the bound of 65,536 events, where 8c5bf625 took 0.05 to 0.26 s.
 A queue that overflows keeps its events all the same, as some watchers ignore an overflow.
 
-**What is left.** The grader may begin before a watcher has dealt with its events, as after any write. A graft that would remove a file that a process has *open* is still `Invalid`, so a rollout that removes a server's log with `git clean` is never graded.
-The process could keep it as a deleted file. Its contents would then be one more of the state's first blobs, which renumbers those of every process's memory. That was not built.
+**What is left.** The grader may begin before a watcher has dealt with its events, as after any write.
 
-**Test.** `TestWatchersHearOfGraftedFiles`. Without the fix, six of its cases heard nothing, and three were refused. `TestARolloutThatHasRemovedAServersLogIsGraded` is expected to fail.
+**Test.** `TestWatchersHearOfGraftedFiles`. Without the fix, six of its cases heard nothing, and three were refused.

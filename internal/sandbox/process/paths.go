@@ -8,7 +8,15 @@ import (
 )
 
 // A Use says what processes do with a file. One that is not held is only watched.
-type Use struct{ Held, Mapped, Written bool }
+type Use struct {
+	Held, Written bool
+	// Updated says that one description both reads and writes it, as a database's does.
+	Updated bool
+	// ByPath says that a description of it is restored by opening its path, as those of sockets and FIFOs are not.
+	ByPath bool
+	// Shared says that several containers use it.
+	Shared bool
+}
 
 // PathsInUse returns those that the restore of an Image's State must find. onDisk says where a container's path is.
 func PathsInUse(saved []byte, onDisk func(container int, path string) string) (map[string]Use, error) {
@@ -16,13 +24,18 @@ func PathsInUse(saved []byte, onDisk func(container int, path string) string) (m
 	if err := proto.Unmarshal(saved, &s); err != nil {
 		return nil, corrupt("%v", err)
 	}
-	paths := map[string]Use{}
+	paths, lastUser := map[string]Use{}, map[string]int{}
 	for i, container := range append([]*state.State{&s}, s.Others...) {
 		notePathsInUse(container, func(use Use, names ...[]byte) {
 			for _, name := range names {
 				if len(name) > 0 {
 					path := onDisk(i, string(name))
-					paths[path] = Use{use.Held || paths[path].Held, use.Mapped || paths[path].Mapped, use.Written || paths[path].Written}
+					other, known := paths[path]
+					paths[path] = Use{
+						Held: use.Held || other.Held, Written: use.Written || other.Written, Updated: use.Updated || other.Updated,
+						ByPath: use.ByPath || other.ByPath, Shared: other.Shared || known && lastUser[path] != i,
+					}
+					lastUser[path] = i
 				}
 			}
 		})
@@ -31,14 +44,9 @@ func PathsInUse(saved []byte, onDisk func(container int, path string) string) (m
 }
 
 func notePathsInUse(s *state.State, note func(Use, ...[]byte)) {
-	mapped := map[uint32]bool{}
-	for _, p := range s.Processes {
-		for _, area := range p.Memory.GetAreas() {
-			mapped[area.File] = true
-		}
-	}
-	for i, file := range s.Files.GetFiles() {
-		note(Use{true, mapped[uint32(i+1)], file.Flags&unix.O_ACCMODE != unix.O_RDONLY}, file.GetPath().GetName())
+	for _, file := range s.Files.GetFiles() {
+		mode := file.Flags & unix.O_ACCMODE
+		note(Use{Held: true, Written: mode != unix.O_RDONLY, Updated: mode == unix.O_RDWR, ByPath: true}, file.GetPath().GetName())
 		note(Use{Held: true}, file.GetUnix().GetPath())
 		note(Use{Held: true}, file.GetUnix().GetLinks()...)
 		for _, watch := range file.GetInotify().GetWatches() {

@@ -250,9 +250,10 @@ async def test_a_graft_has_a_containers_paths(yard, labels, task, box):
     assert (
         await several.grade("ls /app /tools/bin/sh", files={"/app": plain}, mounts={"/tools": plain})
     ).stdout == "/tools/bin/sh\n"
+    emptied = await several.grade("curl -s vault:8000/page", files={"/usr/bin": (plain, "/etc")}, container="vault")
+    assert emptied.stdout == "served"
     for call, says in (
         (plain.fork(mounts={"/all": several}), "a volume is at"),
-        (several.fork(files={"/usr/bin": (plain, "/etc")}, container="vault"), "a process is using"),
         (box.rollback(several), "other containers"),
         (task.rollback(plain), "other containers"),
     ):

@@ -86,17 +86,19 @@ async def test_what_the_rollout_lacks_the_grader_lacks(task):
         await task.fork(mounts={"/x": (rollout, "/repo")})
 
 
-async def test_processes_run_on_unless_their_files_go(box, task):
+async def test_processes_run_on_whatever_becomes_of_their_files(box, task):
     await sh(box, "cp /bin/cat /repo/cat")
     cat = await box.start("cd /repo/src; exec 3<../b; ../cat; cat <&3", keep_stdin=True)
     await sh(box, "until pidof cat; do sleep 0.01; done")
     serving = await box.snapshot()
-    for script, path in ("rm /repo/b", "/repo/b"), ("rm /repo/cat; cp /bin/ls /repo/cat", "/repo/cat"):
-        with pytest.raises(Invalid, match=f'"{path}", which a process is using'):
-            await serving.fork(files={"/repo": await after(serving, script)})
-    (child,) = await serving.fork(files={"/repo": await after(serving, "echo B >/repo/b; mv /tools/other /repo")})
-    await child.command(cat.id).send("alive\n", close=True)
-    assert (await child.command(cat.id).wait()).stdout == "alive\nB\n"
+    for script, read in (
+        ("rm /repo/b", "b"),
+        ("rm /repo/cat; cp /bin/ls /repo/cat", "b"),
+        ("echo B >/repo/b; mv /tools/other /repo", "B"),
+    ):
+        (child,) = await serving.fork(files={"/repo": await after(serving, script)})
+        await child.command(cat.id).send("alive\n", close=True)
+        assert (await child.command(cat.id).wait()).stdout == f"alive\n{read}\n"
 
 
 async def test_bad_grafts_make_nothing(yard, labels, task):
@@ -143,7 +145,7 @@ async def test_files_keep_their_numbers_whatever_the_rollout_did_to_others(box, 
 
 async def holding(box, code):
     """Returns a snapshot with a Python process that has run the code."""
-    program = f"import os, signal, tempfile\n{code}\nopen('/ready', 'w'); signal.pause()"
+    program = f"import os, signal\n{code}\nopen('/ready', 'w'); signal.pause()"
     await box.start(["python3", "-c", program])
     await sh(box, "until [ -e /ready ]; do sleep 0.01; done")
     return await box.snapshot()
@@ -152,24 +154,16 @@ async def holding(box, code):
 async def test_a_descriptor_is_not_handed_to_another_file(box, task):
     """FS-4."""
     serving = await holding(box, "log = open('/repo/b', 'a')")
-    with pytest.raises(Invalid, match='"/repo/b", which a process is using'):
-        await serving.fork(files={"/repo": await after(serving, "rm /repo/b; echo answer >/repo/b")})
+    (grader,) = await serving.fork(files={"/repo": await after(serving, "rm /repo/b; echo answer >/repo/b")})
+    seen = await sh(grader, "log=/proc/$(pidof python3)/fd/3; echo more >>$log; cat /repo/b $log")
+    assert seen.split() == ["answer", "b", "more"]
 
 
-@pytest.mark.parametrize(
-    ("code", "script"),
-    [
-        ("f = tempfile.TemporaryFile(dir='/repo/src')", "rm -r /repo/src"),
-        ("f = open('/repo/log', 'w'); os.unlink('/repo/log')", "echo x >/repo/log"),
-        ("os.system('cd /repo/src; touch $(seq 3000)'); it = os.scandir('/repo/src'); next(it)", "rm /repo/src/*"),
-    ],
-    ids=["directory", "name", "listing"],
-)
-async def test_a_graft_that_cannot_be_restored_is_no_fault_of_the_cluster(box, task, code, script):
+async def test_a_graft_that_cannot_be_restored_is_no_fault_of_the_cluster(box, task):
     """FS-5."""
-    serving = await holding(box, code)
+    serving = await holding(box, "os.system('cd /repo/src; touch $(seq 3000)'); it = os.scandir('/repo/src'); next(it)")
     with pytest.raises(Invalid, match="cannot be restored"):
-        await serving.fork(files={"/repo": await after(serving, script)})
+        await serving.fork(files={"/repo": await after(serving, "rm /repo/src/*")})
 
 
 async def test_a_mount_takes_none_of_a_forks_room(yard, labels, task):

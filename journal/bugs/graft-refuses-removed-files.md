@@ -1,0 +1,24 @@
+# A rollout that removed a server's log was never graded
+
+**Ids.** USR-3, for files that a process holds. **Found by** the independent check of 8c5bf625. It is fixed.
+
+**How it showed.** A task's server had its log in the repository. After `git clean -fd` or `git stash -u`, `grade` was `Invalid` at every attempt. So it was after a rebuild of a running program,
+or the removal of a server's working directory or socket. An agent could void its score that way.
+
+**Cause.** A restore opens files by their paths, so a graft that removed or replaced one was [refused](graft-swaps-an-open-file.md).
+
+**Fix.** The graft rewrites the saved processes to what a capture would have found after such a removal (`process/fds/removed.go`). A restore has always been able to make deleted files, so no format changes.
+- A file's contents are linked in from the task's tree as one more of the state's first blobs. The blobs of memory, and the working set's hints, are renumbered.
+- A directory, a socket or a FIFO loses its name. A file that was deleted already is made elsewhere if its directory has gone or its name is taken, which was [FS-5](graft-does-not-restore.md).
+- If a file is changed in place, descriptors and shared mappings see the new bytes. Private mappings keep the old ones, as they do in the rollout.
+
+**What is still refused,** because going on could give a wrong answer:
+- A file that is open for reading and writing is removed, and another in its directory is changed in place. SQLite would read its old log over the new pages.
+- A removed file is open for writing, and has other names or is open in another container. Those would not see the copy's writes.
+- The rollout still has a file that is open for writing, but the graft [had to renumber it](graft-renumbers.md).
+
+A process does not follow a rename, as it does in the rollout: it keeps the task's file, deleted.
+
+**Cost.** Each fork of such a graft writes the removed files to its disk, as it does any deleted file that is in use.
+
+**Tests.** `TestARolloutThatHasRemovedAServersLogIsGraded`, and `TestProcessesKeepWhatAGraftRemoves`, in which each grader also moves to another host.
