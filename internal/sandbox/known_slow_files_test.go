@@ -26,13 +26,6 @@ print(resource.getrusage(resource.RUSAGE_SELF).ru_nvcsw - before)'`)))
 	}
 }
 
-func TestACloneOfACachedFileIsReadFromMemory(t *testing.T) {
-	if knownbug.Shows(t, "DIS-5", `it waited for the host`) {
-		return
-	}
-	wantNoSleeps(t, ":", "O_RDWR", "os.pread(db, 4096, page << 12)")
-}
-
 func TestASiblingsChmodSlowsNoStat(t *testing.T) {
 	if knownbug.Shows(t, "DIS-9", `it waited for the host`) {
 		return

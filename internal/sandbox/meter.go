@@ -29,6 +29,7 @@ type reading struct {
 	run          *run
 	threads      threadWatch
 	callTime     stall.CallTime
+	disk         diskWatch
 	// overdue says that it has been found to run while it rested.
 	overdue bool
 	// rest is a Rest. It changes under Sandbox.mu, which also guards activeAt: when it was last activated.
@@ -112,9 +113,7 @@ func (g *reading) measure(status *health.Status, all waiters) (used time.Duratio
 	look := stall.Look{Elapsed: now.Sub(since)}
 	if r != nil {
 		look = g.threads.look(r, now, look.Elapsed)
-		if d := s.Disks.current(); look.Threads[stall.ForDisk] > 0 && d != nil && d.HasClones() { // whose blocks may be in the store
-			look.Threads[stall.ForPage], look.Threads[stall.ForDisk] = look.Writing(), 0
-		}
+		g.disk.explain(&look, conditions, s.Disks.current(), s.limits)
 		look.CPUs = min(int(s.limits.Cpus), runtime.NumCPU())
 		if r.jail.Priority() == jail.Throttled { // by its own doing
 			look.Delayed = 0

@@ -61,6 +61,7 @@ func (d *Disk) clone(ctx context.Context, u *upper, path string, file int, data 
 		if zeros.Cache > 0 || !isSameWhole(layoutOf(written), layout, data.Size()) {
 			return errNotCloned
 		}
+		u.cache.add(file)
 		return nil
 	})
 }
@@ -320,6 +321,7 @@ func (d *Disk) GiveUpClones() {
 
 func (u *upper) giveUpClones() {
 	if u.cloned.Load() {
+		u.cache.stop()
 		u.served.GiveUp()
 	}
 }
