@@ -1,6 +1,8 @@
 package sandbox
 
 import (
+	"time"
+
 	"github.com/forkyard/forkyard/api"
 	"github.com/forkyard/forkyard/internal/sandbox/disk"
 	"github.com/forkyard/forkyard/internal/sandbox/stall"
@@ -10,6 +12,10 @@ import (
 type diskWatch struct {
 	// readAhead is that of its clones at the last look.
 	readAhead int64
+	// heldBack is when its writers were last held back. own is its disk's count from when that began, and all the host's work since.
+	heldBack time.Time
+	own      disk.Transfers
+	all      time.Duration
 }
 
 // leastReadAhead is how much of its clones a healthy host reads between two looks, at the least.
@@ -17,9 +23,31 @@ const leastReadAhead = 4 << 20
 
 // explain corrects a look. d may be nil.
 func (w *diskWatch) explain(look *stall.Look, c stall.Conditions, d *disk.Disk, limits *api.Limits) {
-	if d != nil && d.HasClones() {
+	if d == nil {
+		return
+	}
+	if d.HasClones() {
 		w.explainClones(look, c, d.Clones(), limits)
 	}
+	w.all += c.Disk.Work
+	if look.Threads[stall.ForWriteBack] > 0 {
+		look.Neighbours = w.neighboursShare(d)
+	}
+}
+
+// neighboursShare is for a sandbox whose writers are held back. It would wait for its own writes in any container with its
+// limit on memory, and has lost the rest. Requests end in bursts, so this covers all looks since they were last free for a while.
+func (w *diskWatch) neighboursShare(d *disk.Disk) float64 {
+	now, known := disk.TransfersOf(d)
+	if time.Since(w.heldBack) > stall.Tolerated {
+		w.own, w.all = now, 0
+	}
+	w.heldBack = time.Now()
+	if !known || w.all <= 0 {
+		return 0
+	}
+	own := max(float64(now.Bytes-w.own.Bytes)/stall.LeastRate, float64(now.Requests-w.own.Requests)*stall.DiskRequest.Seconds())
+	return max(1-own/w.all.Seconds(), 0)
 }
 
 func (w *diskWatch) explainClones(look *stall.Look, c stall.Conditions, clones disk.Clones, limits *api.Limits) {
@@ -30,8 +58,8 @@ func (w *diskWatch) explainClones(look *stall.Look, c stall.Conditions, clones d
 	}
 	switch {
 	case c.Store.Busy && look.Threads[stall.ForDisk] > 0 && clones.AreBeingRead(): // their blocks may be in the store
-		look.Threads[stall.ForPage], look.Threads[stall.ForDisk] = look.Writing(), 0
+		look.Threads[stall.ForPage], look.Threads[stall.ForDisk] = look.Threads[stall.ForPage]+look.Threads[stall.ForDisk], 0
 	case !c.Store.Busy && w.readAhead-before >= leastReadAhead: // a container would have copied the whole file as it was opened
-		look.Threads[stall.ForPage], look.Threads[stall.ForDisk] = 0, look.Writing()
+		look.Threads[stall.ForPage], look.Threads[stall.ForDisk] = 0, look.Threads[stall.ForPage]+look.Threads[stall.ForDisk]
 	}
 }

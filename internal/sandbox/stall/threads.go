@@ -33,7 +33,7 @@ func waitIn(state, function string) Wait {
 	deep := strings.HasPrefix(state, "D")
 	for _, place := range sleepPlaces {
 		matches := slices.ContainsFunc(place.names, func(name string) bool { return strings.Contains(function, name) })
-		if matches && (deep || place.wait != ForDisk) {
+		if matches && (deep || place.wait != ForDisk && place.wait != ForWriteBack) {
 			return place.wait
 		}
 	}
@@ -54,5 +54,6 @@ var sleepPlaces = []struct {
 	{ForMemory, []string{"userfault"}},
 	{ForDaemon, []string{"seccomp"}},
 	{ForPage, []string{"folio_wait", "folio_lock"}},
-	{ForDisk, []string{"_dio_", "submit_bio", "blk_", "rq_qos", "dirty_pages", "_buffer", "jbd2", "ext4_", "wb_wait"}},
+	{ForWriteBack, []string{"dirty_pages"}},
+	{ForDisk, []string{"_dio_", "submit_bio", "blk_", "rq_qos", "_buffer", "jbd2", "ext4_", "wb_wait"}},
 }

@@ -18,6 +18,8 @@ const (
 	ForPage
 	// ForDisk is for the host's disk.
 	ForDisk
+	// ForWriteBack is for the same, as the kernel holds back a writer that has too many dirty pages.
+	ForWriteBack
 	// ForSharedFile is for the lock of an inherited file, which all sandboxes of the host share.
 	ForSharedFile
 	// ForDaemon is for the answer to a system call.
@@ -48,6 +50,8 @@ type Look struct {
 	CPUs int
 	// Ordinary is how much of a wait for the daemon an idle host would have cost it too.
 	Ordinary time.Duration
+	// Neighbours is the share of the disk's work that has been for others, while its writers have been held back.
+	Neighbours float64
 }
 
 // Loading counts the threads that may be waiting for the store.
@@ -56,7 +60,7 @@ func (l Look) Loading() int {
 }
 
 // Writing counts the threads that may be waiting for the disk.
-func (l Look) Writing() int { return l.Threads[ForDisk] + l.Threads[ForPage] }
+func (l Look) Writing() int { return l.Threads[ForDisk] + l.Threads[ForWriteBack] + l.Threads[ForPage] }
 
 // Waiting counts the threads that may be waiting for the host.
 func (l Look) Waiting() (count int) {
@@ -189,11 +193,13 @@ func Judge(l Look, c Conditions) (v Verdict) {
 	return v
 }
 
-// served estimates for how long the sandbox has waited for lazyfs, the pager and the daemon. It forgives no answer, because a
-// program's own timer runs on however the wait is divided. Threads that have the sandbox's cores meanwhile lose nothing.
+// served estimates for how long the sandbox has waited for lazyfs, the pager, the daemon and its neighbours' writes. It forgives no answer,
+// because a program's own timer runs on however the wait is divided. Threads that have the sandbox's cores meanwhile lose nothing.
 func (l Look) served() time.Duration {
 	span, waiting := l.Elapsed, l.Threads[ForFile]+l.Threads[ForMemory]+l.Threads[ForPage]+l.Threads[ForSharedFile]
-	if waiting == 0 {
+	if waiting == 0 && l.Threads[ForWriteBack] > 0 && l.Threads[ForDaemon] == 0 {
+		span, waiting = time.Duration(l.Neighbours*float64(span)), l.Threads[ForWriteBack]
+	} else if waiting == 0 {
 		span, waiting = l.Elapsed-l.Ordinary, l.Threads[ForDaemon]
 	}
 	wanted := max(min(waiting+l.Threads[Runnable], l.CPUs), 1)
