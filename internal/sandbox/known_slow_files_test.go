@@ -8,27 +8,51 @@ import (
 	"github.com/forkyard/forkyard/internal/knownbug"
 )
 
-// wantNoSleeps has a fork use an inherited file of 40 MiB, which the host has in memory, 2,000 times. A sibling has first run a script.
-func wantNoSleeps(t *testing.T, sibling, flags, use string) {
+// forksOfAFile returns siblings that have inherited /db.
+func forksOfAFile(t *testing.T, count int) (forks []box) {
 	y := newYard(t)
 	parent := y.create(t, nil)
-	parent.sh("head -c 40M /dev/urandom >/db")
+	parent.sh("echo old >/db")
 	task := parent.snapshot()
-	y.start(t, task, Options{Child: true}).sh("cat /db >/dev/null; " + sibling)
-	sleeps, err := strconv.Atoi(strings.TrimSpace(y.start(t, task, Options{Child: true}).sh(`python3 -c 'import os, random, resource
-db, pages = os.open("/db", os.` + flags + `), random.Random(1).sample(range(10240), 2000)
-before = resource.getrusage(resource.RUSAGE_SELF).ru_nvcsw
-for page in pages: ` + use + `
-print(resource.getrusage(resource.RUSAGE_SELF).ru_nvcsw - before)'`)))
-	check(t, err)
-	if sleeps > 100 {
-		t.Errorf("it waited for the host %d times", sleeps)
+	for range count {
+		forks = append(forks, y.start(t, task, Options{Child: true}))
 	}
+	return forks
+}
+
+// sleepsInStats counts a process's waits in 2,000 calls of fstat on /db.
+func (b box) sleepsInStats() int {
+	sleeps, err := strconv.Atoi(strings.TrimSpace(b.sh(`python3 -c 'import os, resource
+db = os.open("/db", os.O_RDONLY)
+before = resource.getrusage(resource.RUSAGE_SELF).ru_nvcsw
+for _ in range(2000): os.fstat(db)
+print(resource.getrusage(resource.RUSAGE_SELF).ru_nvcsw - before)'`)))
+	check(b.t, err)
+	return sleeps
 }
 
 func TestASiblingsChmodSlowsNoStat(t *testing.T) {
 	if knownbug.Shows(t, "DIS-9", `it waited for the host`) {
 		return
 	}
-	wantNoSleeps(t, "chmod 600 /db", "O_RDONLY", "os.fstat(db)")
+	forks := forksOfAFile(t, 2)
+	forks[0].sh("chmod 600 /db")
+	if sleeps := forks[1].sleepsInStats(); sleeps > 100 {
+		t.Errorf("it waited for the host %d times", sleeps)
+	}
+}
+
+func TestAChmodSlowsNoStatOnceItsSandboxIsGone(t *testing.T) {
+	forks := forksOfAFile(t, 3)
+	forks[0].sh("chmod 600 /db")
+	forks[1].sh("chmod 600 /db")
+	forks[0].Destroy()
+
+	// The other's first write must still be heard of, although it has been parked meanwhile.
+	forks[1].parkWhenIdle()
+	equal(t, forks[1].sh(`python3 -c 'import mmap
+file = open("/db"); mapped = mmap.mmap(file.fileno(), 3, prot=mmap.PROT_READ)
+open("/db", "w").write("new"); print(mapped[:])'`), "b'new'\n")
+	forks[1].Destroy()
+	eventually(t, "a stat waits for nobody", func() bool { return forks[2].sleepsInStats() <= 100 })
 }

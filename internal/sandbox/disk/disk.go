@@ -298,6 +298,7 @@ func (d *Disk) Close() error {
 	failures().watch(d.upper.number, nil)
 	d.upper.giveUpClones()
 	d.pool.dirty.remove(d.upper)
+	d.pool.config.Files.CloseOverlay(d.overlay)
 	d.pool.discard(d.upper, d.overlay)
 	d.remember(new(layer))
 	d.upper = nil

@@ -35,6 +35,7 @@ type Client struct {
 	isTemporary     atomic.Pointer[func(int) bool]
 	onTemporaryFill atomic.Pointer[func(int, uint64, string, snapshot.Blob) unix.Errno]
 	holding         atomic.Int64 // see HoldsAFile
+	watchingFor     sync.Map     // the device numbers of Upcall.Overlay
 
 	detaching sync.RWMutex // read-locked by each Detach under way; after mu
 

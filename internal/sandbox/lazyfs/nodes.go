@@ -30,11 +30,11 @@ type filesystem struct {
 	byName   map[string]*attachment
 	large    map[*node]*usage
 	tries    map[try]int
-	skipped  map[try]bool    // see skip.go
-	watched  map[uint64]bool // by node id
-	bare     []uint64        // the same, oldest first
-	closed   list.List       // of *attachment, oldest first
-	churn    int             // since the last sweep
+	skipped  map[try]bool        // see skip.go
+	watched  map[uint64]overlays // by node id
+	bare     []uint64            // the same, oldest first
+	closed   list.List           // of *attachment, oldest first
+	churn    int                 // since the last sweep
 	sweeping bool
 }
 
@@ -110,7 +110,7 @@ func newFilesystem(s *server, v volume) *filesystem {
 		shared:        make(map[snapshot.TreeKey]*listing),
 		byTarget:      make(map[Target]*attachment),
 		large:         make(map[*node]*usage),
-		watched:       make(map[uint64]bool),
+		watched:       make(map[uint64]overlays),
 		tries:         make(map[try]int),
 		skipped:       make(map[try]bool),
 		byName:        make(map[string]*attachment),

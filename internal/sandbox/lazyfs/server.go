@@ -30,6 +30,7 @@ type server struct {
 	proxyID  atomic.Int64 // see Client.AddProxy
 
 	fillsTemporaries atomic.Bool // see skip.go
+	toldOverlays     sync.Map    // the device numbers that the client has had in an Upcall
 	announcesAll     atomic.Bool // see Client.AnnounceFirstTries
 
 	lastToken atomic.Uint64

@@ -31,6 +31,7 @@ type Upcall struct {
 	Fill           *Fill    // or take this on, and answer ENXIO
 	Skip           int      // or answer ENXIO if this thread may pass over a file's data
 	Warm           *Warming // or say whether to go on with this
+	Overlay        uint64   // or tell when the overlay with this device number is closed
 	// Token, if set, is for Judged.
 	Token uint64
 	// Usage, if set, asks for that file's text instead. The token is then for Shown.
@@ -127,6 +128,8 @@ func (c *Client) runUpcalls() {
 				go c.fill(e)
 			case e.Skip != 0:
 				go c.judgeSkip(e)
+			case e.Overlay != 0:
+				c.watchingFor.Store(e.Overlay, nil)
 			case e.Warm != nil:
 				go func() { c.judge(e, c.prepareWarming(e.Warm)) }()
 			case e.Names != nil:

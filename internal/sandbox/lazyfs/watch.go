@@ -14,12 +14,13 @@ import (
 // A first write that copies no data to a bare file neither seeks nor lists. But every copy-up begins by asking for the
 // original's attributes. So the kernel may not cache those of a file that is watched, and GetAttr hears of such a thread.
 //
-// Every stat of a watched file, in any sandbox, is then a request. So only the latest mostWatched bare files are.
+// Every stat of a watched file, in any sandbox, is then a request. So only the latest mostWatched bare files are,
+// and only until the disks that have them bare are closed (unwatch.go).
 const mostWatched = 4096
 
 // attrValidLocked is for how many seconds the kernel may cache a node's attributes.
 func (fs *filesystem) attrValidLocked(id uint64) uint64 {
-	if fs.watched[id] {
+	if fs.watched[id] != nil {
 		return 0
 	}
 	return forever
@@ -39,7 +40,7 @@ func (fs *filesystem) noteBareCopy(req *fuse.InHeader, c call) fuse.Status {
 	}
 	status := fs.serve(req, func(_ context.Context, _ *node, e *snapshot.Entry) error {
 		if e.Mode&unix.S_IFMT == unix.S_IFREG {
-			fs.watch(req.NodeId)
+			fs.watch(req.NodeId, fs.overlayOf(req.Pid))
 		}
 		return nil
 	})
@@ -49,12 +50,14 @@ func (fs *filesystem) noteBareCopy(req *fuse.InHeader, c call) fuse.Status {
 	return fs.announceOverLimit(req)
 }
 
-func (fs *filesystem) watch(id uint64) {
+func (fs *filesystem) watch(id, overlay uint64) {
 	fs.mu.Lock()
-	if fs.watched[id] {
+	if fs.watched[id] == nil {
+		fs.watched[id] = overlays{}
+	} else {
 		fs.bare = slices.DeleteFunc(fs.bare, func(other uint64) bool { return other == id })
 	}
-	fs.watched[id], fs.bare = true, append(fs.bare, id)
+	fs.watched[id][overlay], fs.bare = monotonicNow(), append(fs.bare, id)
 	if len(fs.bare) > mostWatched {
 		delete(fs.watched, fs.bare[0])
 		fs.bare = fs.bare[1:]
