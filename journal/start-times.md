@@ -67,4 +67,18 @@ Which programs pay? The runtimes that tasks mostly use do not. Go's source never
 Those two, and scripts that time themselves by `/proc/uptime`, are now under [KN-13](bugs/wall-clock-timeouts.md). A program chooses that clock in order to count a suspension, and only a wait that spans the move is hurt.
 A wrong start date, on the other hand, met every restored process for the rest of its life. Neither was counted in real tasks, so this is a judgement.
 
+### No way keeps both
+Could the boot clock stand still while dates stay right? Programs work out a process's date as `btime` plus its start ticks, and its age as the uptime less those ticks. Take a process from before a pause, and one that starts after it.
+1. The old one's ticks must not change, or Java and psutil take it for a stranger. Nor may its date. So `btime` stays as it was.
+2. The new one's date must be the present. So its ticks are the present less `btime`, and include the pause.
+3. Its age must be zero. So the uptime equals those ticks, and includes the pause too.
+
+These are demands on what one program reads, so no stub or served file can meet them all. Linux answers a suspension in the same way.
+
+| Way | Which demand it breaks |
+|---|---|
+| Stop `CLOCK_BOOTTIME` in the vDSO, and let only `/proc/uptime` run | The third. procps 4.0.2 takes the uptime from the file, but later versions take it from that clock, so `ps -o etimes` would be wrong for every new process. Surefire relies on that. |
+| Give restored processes a time namespace whose boot clock stands still, and new commands one in which it runs | The second, for old readers. The kernel adds the reader's offset, so a supervisor or a kept shell would misdate every child, and disagree with a new command about its ticks. |
+| Serve every new process's `stat` too, with other ticks | The second or the third, as no number meets both. |
+
 Three tests required the boot clock to stand still. They now require that of the monotonic clock, and that the boot clock has counted the wait.

@@ -28,7 +28,9 @@ daemon that sleeps until a time of day would then spoil its sandbox at every pre
 But the kernel would still stamp files, and end absolute waits in `futex` and timers, by the true clock. So `make` would find its own output in the future, every `pthread_cond_timedwait` would end at once,
 and certificates would be judged by a wrong date. Nor can it be reported: a read of the clock makes no call, and nothing shows what it is compared with. A microVM whose clock is set at a resume does the same.
 
-**A background job that waits for a time on it.** The capture sees that wait. But it is the same call, with the same arguments, as that of jemalloc's idle thread in Redis. What differs is what the program does next.
+**A program that polls `CLOCK_BOOTTIME` or `/proc/uptime`.** That clock can be stopped, and was until level 4. But then [no process's start date and age can both be right](../start-times.md#no-way-keeps-both).
+
+**A background job that waits for a time on the wall clock.** The capture sees that wait. But it is the same call, with the same arguments, as that of jemalloc's idle thread in Redis. What differs is what the program does next.
 So reporting it would be an error that ordinary programs meet at every preemption.
 
 Both marked tests stay. The pause is in the `total` of the next result, and a command with [`max_lost`](../max-lost.md) is `Interrupted` by it. Otherwise the way round is to count timeouts on the monotonic clock, as Python's `subprocess` and `threading` do, or to use the command's `timeout`.
