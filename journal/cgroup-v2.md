@@ -49,7 +49,7 @@ A comparison of 7865d2df with the kernel's source named five. We tried four in t
 | `memory.oom.group` takes the whole host | It showed, and is fixed. |
 | Lowering a limit kills a second process | It showed on a bare cgroup, but not through a whole sandbox. It is fixed. |
 | An outer `memory.high` is ignored while running | It showed in the figure that the host uses, and is fixed. |
-| A sandbox's own limit throttles its writes (CG-3) | The throttling showed, and is open. A scored timeout did not show. |
+| A sandbox's own limit throttles its writes (CG-3) | The throttling showed, and [is now counted](bugs/held-back-writes.md). A scored timeout did not show. |
 | Each read of `cpu.stat` flushes statistics | Not tried. It is a matter of speed, and needs thousands of sandboxes on real hardware. |
 
 ### One kill took the whole host
@@ -89,10 +89,10 @@ The timeout was not scored, because the host judged its disk to be slow, and the
 So on a healthy disk that neighbours share, the same wait is in no account, and `max_lost` does not see it. That part was read, and not seen.
 We had expected a full host to throttle a sandbox with a large limit too. It did not, but we did not check whether the host had offloaded the neighbours by then.
 
-It is left open because the wait is partly the sandbox's own doing, as in any container with that limit. Counting all of it would let a program void its grade by writing.
+It was first left open because the wait is partly the sandbox's own doing, as in any container with that limit. Counting all of it would let a program void its grade by writing.
 Counting only the neighbours' share needs figures from a real disk on v2.
 
-Three cures were worked out later, by reading alone. None was built.
+Three cures were worked out later, by reading alone. The first [has since been built](bugs/held-back-writes.md).
 
 | Cure | What stands in the way |
 |---|---|

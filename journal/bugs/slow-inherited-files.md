@@ -1,19 +1,37 @@
-# A grader that reads an inherited database is always `Interrupted`
+# A grader that read an inherited database was always `Interrupted`
 
-**Ids.** DIS-5, DIS-9. Both are **open**, of class D. **Found by** the independent check of 8c5bf625.
+**Ids.** DIS-5, which is fixed, and DIS-9, which is **open** (class D) for as long as the sandbox that caused it lives. **Found by** the independent check of 8c5bf625.
 
-**How it shows.** 60,000 look-ups in a SQLite file of 300 MB take 0.6 s if it is opened read-only. They take 8 to 14 s, of which over half counts as lost, if it is opened for writing (DIS-5),
-or if any sandbox of the host has changed the file's mode (DIS-9).
+**How it showed.** 60,000 look-ups in a SQLite file of 300 MB take 0.6 s if it is opened read-only. They took 8 to 14 s, of which over half counted as lost, if it was opened for writing (DIS-5),
+or if any sandbox of the host had ever changed the file's mode (DIS-9).
 
-**Cause.** Opening a large file for writing [clones](../cloned-files.md) it, and each page that the clone has not cached then takes 0.2 ms through the image server. Once a sandbox has a clone, the meter also counts every wait for its disk as lost.
-After a `chmod`, lazyfs stops the kernel from caching the file's attributes, to hear of that sandbox's first write (`lazyfs/watch.go`). All sandboxes share the inode, so each `fstat` of theirs is a request.
+## A file that is open for writing (DIS-5)
+**Cause.** Opening a large file for writing [clones](../cloned-files.md) it, and each page that the clone has not cached takes 0.2 ms through the image server. The kernel reads ahead of no random read.
+Once a sandbox had a clone, the meter also counted every wait for its disk as lost, even for direct writes to a new file.
 
-**No fix has been built.** These were thought through.
+**Fix.** After 128 waits for pages, the host reads the clones that are in use into the page cache, 32 MiB at a time, for as long as the program goes on reading (`disk/clone_cache.go`).
+While that makes progress without the store, the program's waits are its own, since a container would have copied the whole file as it was opened.
+A wait for the disk is now put down to a clone only while the store is busy and the disk has a read under way.
 
-| Way | Why it is not enough |
+On a machine at a load of 120, the check's grader took 1.9 and 2.4 s and lost 0.2, where it took 1.3 s read-only.
+
+**What failed.** We first read one piece for each 256 waits, each twice the last. On that machine a wait took 1.5 ms, so the pauses between pieces alone lost 1.4 s.
+
+**Cost.** A fork that reads a clone at random fetches and caches more than it touches: each file at most once, and no more than its `memory_mb` in all. The pages are clean, and charged to the daemon.
+A host reads ahead for eight sandboxes at a time. What the host has dropped for want of memory is not read ahead again.
+
+## A sibling's `chmod` (DIS-9)
+**Cause.** After a `chmod`, a rename or a `touch`, lazyfs stops the kernel from caching the file's attributes, to hear of that sandbox's first write (`lazyfs/watch.go`). All sandboxes share the inode, so each `fstat` of theirs is a request.
+The watch lasted until 4,096 other files were watched, so one rollout spoilt a task on that host for every later step.
+
+**Fix, in part.** A watch ends once every sandbox that had changed the file has been destroyed or paused (`lazyfs/unwatch.go`). One that a file call of the API began still lasts as before.
+
+**What is left.** While that sandbox lives, the others are slow. An `O_TRUNC` of such a file asks lazyfs for nothing but the attributes, with the same mask as `fstat`. These ways were thought through, and not built.
+
+| Way | Why not |
 |---|---|
-| Counting no wait for a cached original as lost | The grader would still be 20 times slower, and its timeout would now be scored. The reads must get faster first, as by filling a clone's cache in large pieces, charged to its sandbox. |
-| Ending the watch with the sandbox that began it | A rollout usually lives while it is graded. |
-| Ending a watch that is asked often | A process that maps the file would miss a later `O_TRUNC` and rewrite, which is a wrong answer. |
+| Ending a watch that is asked often, or caching for a moment | A process that maps the file would miss a later `O_TRUNC` and rewrite, which is a wrong answer. |
+| Cloning the file at its `chmod` | It would count against `disk_mb`, so `chown -R` of a data set would fail. |
+| A permission event of fanotify on that sandbox's upper file | It would end the sharing, and [UC-7](fill-holds-siblings.md) too, whose cause is the same missing request. But such an event cannot be answered with `EINTR`, by which the host calls a copy off. It needs a new way to stop the writer. |
 
-**Tests.** `TestACloneOfACachedFileIsReadFromMemory` and `TestASiblingsChmodSlowsNoStat` count a reader's waits, and are expected to fail.
+**Tests.** `TestACloneThatIsReadAtRandomIsReadFromMemory` and `TestACloneDoesNotTurnASandboxsWritesIntoLostTime`; `TestAChmodSlowsNoStatOnceItsSandboxIsGone`. `TestASiblingsChmodSlowsNoStat` is expected to fail.
