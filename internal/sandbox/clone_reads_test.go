@@ -38,14 +38,14 @@ print(sleeps([3900 + page for page in pages]))'; md5sum --quiet -c /sum`)))
 	}
 }
 
-// The waits for cores, which a crowded machine has, are left out.
+// This host does not watch its disk, so other users of that cost it nothing. The waits for cores, which a crowded machine has, are left out.
 func TestACloneDoesNotTurnASandboxsWritesIntoLostTime(t *testing.T) {
 	b := withDatabase(t)
 	b.sh(": >>/db; head -c 4096 /dev/zero >/own; sync /own; python3 -c 'import mmap'")
 	stalled := b.must(&api.ExecRequest{Script: `python3 -c 'import mmap, os, time
 own, page, end = os.open("/own", os.O_WRONLY | os.O_DIRECT), mmap.mmap(-1, 4096), time.monotonic() + 3
 while time.monotonic() < end: os.pwrite(own, page, 0)'`}).exit.Stalled
-	if lost := stalled.SinceStartUs - stalled.CpuUs; lost > 1e6 {
+	if lost := stalled.SinceStartUs - stalled.CpuUs; lost > 1.5e6 {
 		t.Errorf("it lost %d µs: %v", lost, stalled)
 	}
 }

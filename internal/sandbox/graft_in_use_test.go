@@ -11,7 +11,7 @@ import (
 func TestARolloutThatHasRemovedAServersLogIsGraded(t *testing.T) {
 	y := newYard(t)
 	parent := y.create(t, nil)
-	parent.sh("mkdir /repo; sleep 1000 >/repo/log 2>&1 & until [ -e /repo/log ]; do sleep 0.01; done")
+	parent.sh("mkdir /repo; sleep 1000 >/repo/log 2>&1 & until pgrep -fx 'sleep 1000'; do sleep 0.01; done")
 	task := parent.snapshot()
 	parent.sh("rm /repo/log; echo right >/repo/answer")
 	equal(t, y.graftOnto(t, task, parent.snapshot(), &api.Graft{Path: "/repo"}).sh("cat /repo/*; pgrep -c sleep"), "right\n1\n")
