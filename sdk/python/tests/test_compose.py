@@ -250,8 +250,8 @@ async def test_a_graft_has_a_containers_paths(yard, labels, task, box):
     assert (
         await several.grade("ls /app /tools/bin/sh", files={"/app": plain}, mounts={"/tools": plain})
     ).stdout == "/tools/bin/sh\n"
-    emptied = await several.grade("curl -s vault:8000/page", files={"/usr/bin": (plain, "/etc")}, container="vault")
-    assert emptied.stdout == "served"
+    (emptied,) = await several.fork(files={"/usr/bin": (plain, "/etc")}, container="vault", queue=600)
+    assert await out(emptied, "curl -s vault:8000/page") == "served"
     for call, says in (
         (plain.fork(mounts={"/all": several}), "a volume is at"),
         (box.rollback(several), "other containers"),
