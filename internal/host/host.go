@@ -60,7 +60,7 @@ type Config struct {
 	Dir     string
 	// Lease is how long sandboxes run on while the host reaches neither etcd nor the store. Below level 4, and if it is zero, it is ledger.ShortTerm.
 	Lease time.Duration
-	// WedgedAfter is how long the image server may hang. Zero is for ever.
+	// WedgedAfter is how long the image server may hang, where zero is for ever, and how long a reprieve lasts.
 	WedgedAfter time.Duration
 	// CacheBytes bounds the chunk cache on disk.
 	CacheBytes int64

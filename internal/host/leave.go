@@ -1,6 +1,7 @@
 package host
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -16,7 +17,7 @@ import (
 // A stopping host drops nothing that it could keep (rule 9). It waits for etcd, the store and room on its
 // disk until it is killed. It gives up only on what it cannot capture, and then saves the sandbox's files alone.
 const (
-	// captureTries is how often a capture may fail for a reason of its own. Each try waits out state that passes by itself.
+	// captureTries is how often a capture may fail for a reason of its own, before any reprieve. Each try waits out state that passes by itself.
 	captureTries = 2
 	// unexplainedPatience is how long it may keep failing for reasons that could be the host's, but are not known to be.
 	unexplainedPatience = 2 * time.Minute
@@ -27,6 +28,7 @@ const (
 type captureFailures struct {
 	own              int
 	unexplainedSince time.Time
+	reprieve         reprieve
 }
 
 // hopeless adds a failure, and reports whether to give up.
@@ -61,7 +63,7 @@ func (h *Host) leave() error {
 // saveAll returns when no sandbox is left here, or the incarnation has ended. Its error names those whose files were lost.
 func (h *Host) saveAll() error {
 	var errs []error
-	done, failures := map[string]bool{}, map[string]captureFailures{}
+	done, failures := map[string]bool{}, map[string]*captureFailures{}
 	// Forks that had reserved room may still be recorded, so look until none is left.
 	for delay := time.Duration(0); sleep(h.life, delay); {
 		delay = 0
@@ -81,6 +83,8 @@ func (h *Host) saveAll() error {
 			break
 		}
 		uncapturable := map[string]*api.Failure{}
+		var mu sync.Mutex
+		var all sync.WaitGroup
 		for _, outcome := range h.pauseAll(h.life, ids, pause{displaces: true}) {
 			id, in, kind := outcome.Id, h.running(outcome.Id), outcome.Failure.GetKind()
 			switch {
@@ -90,15 +94,24 @@ func (h *Host) saveAll() error {
 				done[id] = true
 				continue
 			}
-			failed := failures[id]
-			hopeless := failed.hopeless(time.Now(), kind, in != nil && in.unexplained.Swap(false))
-			if failures[id] = failed; hopeless {
-				uncapturable[id] = &api.Failure{Kind: api.SandboxLost, Message: "its host stopped, and saved its files but not its processes: " + outcome.Failure.Message}
-			} else {
-				slog.Warn("a sandbox is not saved yet; trying again", "sandbox", id, "error", outcome.Failure.Message)
-				delay = leaveRetry
-			}
+			failed := cmp.Or(failures[id], &captureFailures{})
+			failures[id] = failed
+			all.Go(func() {
+				hopeless := failed.hopeless(time.Now(), kind, in != nil && in.unexplained.Swap(false))
+				if hopeless && kind == api.Uncapturable && failed.reprieve.lasts(h, id) {
+					hopeless, failed.own = false, captureTries-1
+				}
+				mu.Lock()
+				defer mu.Unlock()
+				if hopeless {
+					uncapturable[id] = &api.Failure{Kind: api.SandboxLost, Message: "its host stopped, and saved its files but not its processes: " + outcome.Failure.Message}
+				} else {
+					slog.Warn("a sandbox is not saved yet; trying again", "sandbox", id, "error", outcome.Failure.Message)
+					delay = leaveRetry
+				}
+			})
 		}
+		all.Wait()
 		errs = append(errs, h.saveFilesOfAll(uncapturable))
 	}
 	return errors.Join(errs...)
@@ -180,6 +193,7 @@ func (h *Host) saveFilesLocked(b *box, lost *api.Failure) error {
 	}
 }
 
+// publishFilesLocked makes a capture of files alone b's saved state, and records it as lost unless lost is nil.
 func (h *Host) publishFilesLocked(b *box, capture *sandbox.Capture, lost *api.Failure) error {
 	up, err := h.saves.Resume(h.life, b.id)
 	if err != nil {
@@ -197,7 +211,9 @@ func (h *Host) publishFilesLocked(b *box, capture *sandbox.Capture, lost *api.Fa
 	return h.updateLocked(b, func(next *ledger.Sandbox) (ledger.Commit, error) {
 		setSaved(next, "", saved.Root, capture.Needs)
 		next.Saved.FilesOnly = true
-		next.Lose(lost)
+		if lost != nil {
+			next.Lose(lost)
+		}
 		return ledger.Commit{Upload: up.ID()}, nil
 	})
 }

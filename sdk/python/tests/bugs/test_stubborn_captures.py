@@ -31,8 +31,8 @@ def test_sandboxes_that_cannot_be_captured_hold_up_no_other_pause(cluster, obsta
 
 
 @pytest.mark.known
-@pytest.mark.bug("LED-6", "after the shutdown: SandboxLost")
 def test_a_stopping_host_outlasts_state_that_cannot_be_captured_for_a_while(cluster):
+    """LED-6."""
     yard = cluster.start(hosts=2)
     box, host = yard.create("base", host="host0"), cluster.pid("host0")
     begin(box, "traced_child(); open('/ready', 'w').close(); time.sleep(50)")
