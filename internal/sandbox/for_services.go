@@ -46,7 +46,11 @@ func (s forServices) StopDeadlines() (end func()) { return command.AwaitService(
 func (s forServices) LoseTo(cause error) { s.loseTo(cause) }
 
 func (s forServices) WakeForAnswer(ctx context.Context) bool {
-	return (!s.spec.GetStillBetweenCalls() || s.inCall()) && s.Wake(ctx) == nil
+	if s.spec.GetStillBetweenCalls() && !s.inCall() {
+		s.parking.standStill(ctx)
+		return false
+	}
+	return s.Wake(ctx) == nil
 }
 
 // name makes the services' names resolve. A sandbox that has put something else in the place of /etc/hosts still starts.

@@ -37,6 +37,7 @@ type parking struct {
 	wakes     int         // the callers that wait for it to wake
 	alarm     *time.Timer // wakes it when parked
 	wakeBytes uint64
+	endStill  func() // see standStillLocked
 }
 
 // Park moves the sandbox's memory to local disk and ends its processes, busy or
@@ -118,7 +119,11 @@ func (p *parking) park(ctx context.Context, atLeast time.Duration) (bool, error)
 	running := s.stalls.Charging()
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if !still && next != process.Never {
+	switch {
+	case next == process.Never:
+	case still:
+		p.standStillAfterLocked(next - time.Since(askedAt))
+	default:
 		p.setAlarmLocked(next - time.Since(askedAt) - wakeLead)
 	}
 	if running {

@@ -131,6 +131,7 @@ func (p *parking) wake(ctx context.Context) error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	p.setAlarmLocked(process.Never)
+	p.endStillLocked()
 	return nil
 }
 

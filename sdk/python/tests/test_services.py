@@ -24,6 +24,7 @@ ADDRESS, PORTS, CLOSED_PORT = "192.0.2.10", (8000, 8001), 8002
 OLD, NEW = (f"http://{ADDRESS}:{port}" for port in PORTS)
 SECRET = "a-secret-7f3a9c"
 ASK = "curl -sS -d question http://model/v1"
+ASK_WITHOUT_TIMER = "import urllib.request as r; print(r.urlopen('http://model').read().decode())"
 
 
 @pytest.fixture(scope="module")
@@ -137,6 +138,17 @@ def test_each_child_gets_a_sample_of_its_own(yard, model, parked):
     for one in [box, *children]:
         assert one.command(command.id).wait().stdout == f"8000 {one.id}"
     assert model.calls.empty()
+
+
+def test_a_timeout_stops_once_a_still_sandbox_has_an_answer_to_read(yard, model):
+    """COR-5."""
+    box = yard.create(services={"model": OLD}, still_between_calls=True)
+    command = box.start(["python3", "-c", ASK_WITHOUT_TIMER], timeout=12)
+    call = model.next()
+    box.park()
+    call.rest.put(b"in time")
+    time.sleep(13)
+    assert command.wait().stdout == "8000 in time\n"
 
 
 def test_it_stays_parked_while_the_model_thinks(yard, model):

@@ -45,8 +45,8 @@ def test_sandboxes_that_calls_resume_from_a_busy_store_are_not_harmed(cluster):
     expect("from a busy store", resume_by_calls("slow"), {"right"})
 
 
-@pytest.mark.bug("COR-5", "after a park: CommandTimeout")
 def test_a_timeout_stops_while_a_still_sandbox_is_parked(cluster):
+    """COR-5."""
     yard = cluster.start()
 
     def run(park):
