@@ -357,13 +357,14 @@ func (h *Host) reportedLoad() *api.Load {
 	return load
 }
 
-// pulse hangs if the daemon's main locks, its renewals or lazyfs do, and stops while its disk fails. The warden then starts the host afresh.
+// pulse hangs if the daemon's main locks, its renewals or lazyfs do, and stops while its disk fails or hangs. The warden then starts the host afresh.
 // It waits for neither etcd nor the store, whose outages must lose nothing.
 func (h *Host) pulse() {
 	for last := uint64(0); sleep(h.life, warden.PulseInterval); {
 		h.running("")
 		h.governor.Load()
-		if tries := h.renewals.Load(); tries != last && !h.disk.Broken() && h.files.Ping(h.life) == nil {
+		hasDisk := !h.disk.Broken() && !h.runtime.Health().Status().DiskHangs
+		if tries := h.renewals.Load(); tries != last && hasDisk && h.files.Ping(h.life) == nil {
 			last = tries
 			h.given.Fence.Pulse()
 		}

@@ -11,14 +11,11 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/forkyard/forkyard/api"
-	"github.com/forkyard/forkyard/internal/knownbug"
 	"github.com/forkyard/forkyard/test/clustertest"
 )
 
+// DIS-7
 func TestACallIsDecidedWhileItsHostsDiskIsSilent(t *testing.T) {
-	if knownbug.Shows(t, "DIS-7", `it has no answer`) {
-		return
-	}
 	const freeze, thaw = 0xc0045877, 0xc0045878 // FIFREEZE, FITHAW
 	c := clustertest.StartOnSmallDisk(t, 4000, "--hosts", "1", "--host-memory", "1GiB", "--host-cache", "256MiB", "--wedged-after", "8s")
 	box := must(c.Create(t.Context(), "base"))(t)

@@ -93,7 +93,7 @@ func (d *Disk) Probe() {
 	}
 }
 
-// Broken reports whether it has answered with an error. One that is only silent may come back, and costs no sandbox.
+// Broken reports whether it has answered with an error. Status.DiskHangs is for one that does not answer.
 func (d *Disk) Broken() bool { return d.failure.Load() != nil }
 
 // Problem says why the host is to take no sandboxes, or is "".

@@ -36,6 +36,9 @@ type Status struct {
 	// LastOutage is when the host was last fenced, or had an outage of over stall.Tolerated.
 	// LastSilentRead is when a read had last had no byte for that long, if only because the store was busy.
 	LastOutage, LastSilentRead time.Time
+	// DiskHangs says that the disk has ended no write for so long that the host is unfit. It is false while
+	// the store is slow or silent, as the disk's probe also waits for the image server, which reads from the store.
+	DiskHangs bool
 }
 
 // Since returns the conditions since an earlier Status.
@@ -64,6 +67,7 @@ func (s *Status) next(r reading) *Status {
 	n := &Status{At: r.at, LastOutage: s.LastOutage, LastSilentRead: s.LastSilentRead}
 	n.Store = stall.Part{Busy: r.store.Oldest > 0 || r.store.Unsought > 0, Slow: r.store.Oldest > stall.LongestRead, Work: s.Store.Work + r.storeWork, Bytes: r.store.Bytes}
 	n.Disk = stall.Part{Slow: r.disk.slow, Work: s.Disk.Work + r.disk.work}
+	n.DiskHangs = r.disk.silent > unfitAfter && !n.Store.Slow && r.store.Outage() == 0
 	out := func(lasted time.Duration, cause stall.Cause, reason string) stall.Outage {
 		return stall.Outage{Since: r.at.Add(-lasted), Cause: cause, Reason: reason, Partial: reason == StoreDoubted}
 	}
