@@ -6,6 +6,7 @@ import (
 	"context"
 	"io"
 	"maps"
+	"path"
 	"slices"
 	"strconv"
 
@@ -34,14 +35,12 @@ func (s *Sandbox) WriteArchive(ctx context.Context, to Place, fill func(AddFunc)
 		})
 		return api.OlderRelease(err)
 	}}
-	var dirs []tar.Header
+	var dirs archiveDirs
 	err := fill(func(h *tar.Header, content io.Reader) error {
-		if h.Typeflag == tar.TypeDir {
-			dirs = append(dirs, *h)
-		}
+		dirs.note(h)
 		return w.add(*h, content)
 	})
-	for _, dir := range slices.Backward(dirs) { // for their times
+	for _, dir := range slices.Backward(dirs.standing()) { // for their times
 		if err == nil {
 			err = w.add(dir, nil)
 		}
@@ -50,6 +49,40 @@ func (s *Sandbox) WriteArchive(ctx context.Context, to Place, fill func(AddFunc)
 		return err
 	}
 	return w.flush()
+}
+
+// archiveDirs has an archive's directories, in their order.
+type archiveDirs struct {
+	all []tar.Header
+	// last has, by name, the place in all of its last entry. replaced has how long all was when something else last took that name.
+	last, replaced map[string]int
+}
+
+func (d *archiveDirs) note(h *tar.Header) {
+	name := path.Join("/", h.Name)
+	if d.last == nil {
+		d.last, d.replaced = map[string]int{}, map[string]int{}
+	}
+	if h.Typeflag == tar.TypeDir {
+		d.last[name], d.all = len(d.all), append(d.all, *h)
+	} else if _, was := d.last[name]; was {
+		d.replaced[name] = len(d.all)
+	}
+}
+
+// standing leaves out those that a later entry has replaced.
+func (d *archiveDirs) standing() (dirs []tar.Header) {
+	for i, h := range d.all {
+		name := path.Join("/", h.Name)
+		stands := d.last[name] == i
+		for ; stands && name != "/"; name = path.Dir(name) {
+			stands = d.replaced[name] <= i
+		}
+		if stands {
+			dirs = append(dirs, h)
+		}
+	}
+	return dirs
 }
 
 // An archiveWriter cuts entries into whole archives that each fit one call.

@@ -3,7 +3,6 @@ package client
 import (
 	"bytes"
 	"context"
-	"errors"
 	"io"
 
 	"github.com/forkyard/forkyard/api"
@@ -83,7 +82,7 @@ func (s *Sandbox) UploadFile(ctx context.Context, file File, r io.Reader) error 
 	for offset := uint64(0); ; {
 		var piece bytes.Buffer
 		n, err := io.CopyN(&piece, r, writeSize)
-		if err != nil && !errors.Is(err, io.EOF) {
+		if err != nil && err != io.EOF { // an error that only wraps it is a failure
 			return err
 		}
 		if n > 0 || offset == 0 {

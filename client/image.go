@@ -2,7 +2,6 @@ package client
 
 import (
 	"context"
-	"errors"
 	"io"
 
 	"google.golang.org/protobuf/proto"
@@ -28,9 +27,9 @@ func (c *Client) Import(ctx context.Context, first *api.ImportImageRequest, tar 
 	// When Send fails, CloseAndReceive says why.
 	for req := withKey(first); stream.Send(req) == nil; {
 		n, err := tar.Read(buf)
-		if n == 0 && errors.Is(err, io.EOF) {
+		if n == 0 && err == io.EOF { // an error that only wraps it is a failure
 			break
-		} else if err != nil && !errors.Is(err, io.EOF) {
+		} else if err != nil && err != io.EOF {
 			return nil, err
 		}
 		req = &api.ImportImageRequest{Tar: buf[:n]}
@@ -63,7 +62,7 @@ type localReader struct{ io.Reader }
 
 func (r localReader) Read(p []byte) (int, error) {
 	n, err := r.Reader.Read(p)
-	if err != nil && !errors.Is(err, io.EOF) {
+	if err != nil && err != io.EOF {
 		err = localError{err}
 	}
 	return n, err
