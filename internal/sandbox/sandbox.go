@@ -38,6 +38,8 @@ type Sandbox struct {
 	limits   *api.Limits
 	warnings []string
 	trial    bool // see Options
+	// unsaved says that it did not start from its saved state as that is, as after Options.FilesOnly.
+	unsaved bool
 	// inheritedMemory is the bytes of the memory that it started with.
 	inheritedMemory int64
 	// leftImage is when it or an ancestor was started from an image.

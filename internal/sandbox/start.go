@@ -155,6 +155,7 @@ func (rt *Runtime) newSandbox(root snapshot.Root, manifest *snapshot.Manifest, s
 	}
 	s.life, s.finish = context.WithCancelCause(context.Background())
 	s.fromImage, s.leftImage = opts.FromImage, leaveImage(state, opts.FromImage)
+	s.unsaved = opts.FilesOnly
 	s.graftsLeftImage, s.containers = state.GraftsLeftImage, state.Containers
 	if !opts.FromImage || state.Needs != "" { // without needs it has no processes
 		s.loadKnownNames(state.KnownNames)

@@ -23,8 +23,11 @@ type quiet struct {
 	connected, parked bool
 }
 
-// NewUnasked is for a sandbox that has just started from its saved state.
+// NewUnasked is for a sandbox that has just started.
 func NewUnasked(s *Sandbox) *Unasked {
+	if s.unsaved {
+		return &Unasked{sandbox: s} // its start counts as a call since then
+	}
 	return &Unasked{sandbox: s, saved: quiet{since: time.Now(), carried: s.commands.Carried(), connected: s.inheritedMemory > 0}}
 }
 
