@@ -176,7 +176,7 @@ type hostFlags struct {
 	part string
 }
 
-const wedgedUsage = "how long a host's own processes may hang before it starts afresh, which loses what its sandboxes have not saved"
+const wedgedUsage = "how long a host's own processes or disk may hang before it starts afresh, which loses what its sandboxes have not saved; also how long a stopping host waits for a sandbox that cannot be captured"
 
 func hostCommand() *cobra.Command {
 	f := hostFlags{cache: 16 << 30}

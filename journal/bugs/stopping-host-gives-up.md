@@ -1,14 +1,21 @@
-# A stopping host gives up after two tries on a sandbox that cannot be captured
-
-**Status.** Open.
+# A stopping host gave up after two tries on a sandbox that could not be captured
 
 **Ids.** LED-6, J-5. **Found by** the check of 8c5bf625 on old leads.
 
-**How it shows.** An obstacle that would have passed in 40 s costs the sandbox all its processes at a shutdown. Its files are saved, and the loss is explicit.
+**How it showed.** An obstacle that would have passed in 40 s cost the sandbox all its processes at a shutdown. Its files were saved, and the loss was explicit.
 
-**Cause.** `host/leave.go` allows two tries.
+**Cause.** `host/leave.go` allowed two tries, which take 11 s.
 
-**What was considered.** Waiting longer is a change of one line, but a host does not know its notice. On a machine that is killed after 30 s it would lose the files too, which it now saves after 11 s.
-So the files must be saved first, while the processes run on. That needs a capture of files under the cgroup's freezer, as a traced process cannot be stopped with ptrace. It was not built.
+**Fix.** At that moment the host now saves the files and lets the processes run on (`host/reprieve.go`). It then tries for `--wedged-after`, a minute by default, and saves the files again each quarter of that.
+The copy is made under the cgroup's freezer, as ptrace cannot stop a traced process (`sandbox/copy_files.go`). If the files cannot be copied so, the host gives up at once, as it did.
 
-**Expected to fail,** under `make known`: `test_a_stopping_host_outlasts_state_that_cannot_be_captured_for_a_while`.
+**Not chosen.**
+- Only waiting longer. A host does not know its notice, and one that is killed after 30 s would have lost the files too.
+- Waiting until the host is killed. One sandbox under `strace` would keep a machine from ever stopping, as the systemd unit has no time limit.
+- Ending only the offending process at the deadline. Its parent would see a kill and go on to write a wrong result, and the state would pass for a whole one. Killing all at once lets no program react.
+
+**Cost.** A host with such a sandbox stops a minute later. If it is killed in that time, callers learn of the loss only when its lease has expired, and the files are up to about 20 s old.
+Each copy freezes the sandbox, which interrupts its commands if it takes over a second, or if a traced thread could notice.
+
+**Tests.** `test_stopping_host.py` has an obstacle that passes, and a host that is killed while it waits. `test_a_stopping_host_outlasts_state_that_cannot_be_captured_for_a_while` has the default time,
+and `TestAStoppingHostSavesTheFilesOfWhatItCannotCapture` an obstacle that stays.
