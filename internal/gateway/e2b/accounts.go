@@ -9,10 +9,14 @@ import (
 	"strings"
 
 	"github.com/forkyard/forkyard/api"
+	"github.com/forkyard/forkyard/client"
 )
 
 // defaultUser is whom E2B acts as, in an image that has such a user and names no other.
 const defaultUser = "user"
+
+// mostLabels is how many a sandbox can have.
+const mostLabels = 32
 
 // accounts are the rows of a sandbox's /etc/passwd and /etc/group, by name and by number.
 type accounts struct{ users, groups map[string]account }
@@ -65,15 +69,39 @@ func (g *guest) knownAccounts(ctx context.Context, enough func(*accounts) bool) 
 	if known, _ = g.accounts.GetIfPresent(g.guestFacts); known != nil && enough(known) {
 		return known, nil
 	}
+	if known, err = g.loadAccounts(ctx); err == nil {
+		g.accounts.Set(g.guestFacts, known)
+	}
+	return known, err
+}
+
+func (g *guest) loadAccounts(ctx context.Context) (known *accounts, err error) {
 	known = &accounts{}
 	if known.users, err = g.readAccounts(ctx, "/etc/passwd"); err != nil {
 		return nil, err
 	}
-	if known.groups, err = g.readAccounts(ctx, "/etc/group"); err != nil {
+	known.groups, err = g.readAccounts(ctx, "/etc/group")
+	return known, err
+}
+
+// settleDefaultUser labels a new sandbox that lacks the default user, and its forks inherit the label.
+// Otherwise a command that made the account would change whom later commands run as, but only where the accounts were read afresh.
+func (h *Handler) settleDefaultUser(ctx context.Context, box *api.Sandbox) (*api.Sandbox, error) {
+	if box.Spec.GetUser() != "" || box.Labels[labelNoUser] != "" || len(box.Labels) >= mostLabels {
+		return box, nil
+	}
+	g := &guest{Handler: h, box: h.sandbox(box.Id), memory: answers.Open()}
+	defer g.memory.Close()
+	known, err := g.loadAccounts(ctx)
+	if err == nil && known.users[defaultUser].name == "" {
+		update := &api.UpdateRequest{Target: g.box.Target(), Labels: map[string]string{labelNoUser: "1"}}
+		box, err = client.Call(ctx, h.yard, h.yard.Yard.Update, update)
+	}
+	if err != nil {
 		return nil, err
 	}
-	g.accounts.Set(g.guestFacts, known)
-	return known, nil
+	h.accounts.Set(h.remember(box), known) // for its first command
+	return box, nil
 }
 
 // actor is whom a request acts as, and where.
@@ -95,7 +123,10 @@ func (g *guest) actor(ctx context.Context) (actor, error) {
 	}
 	g.known = known
 	if user == "" {
-		user = cmp.Or(known.users[defaultUser].name, "0")
+		user = "0"
+		if !g.noUser && known.users[defaultUser].name != "" {
+			user = defaultUser
+		}
 		name = user
 	}
 	home := cmp.Or(known.users[name].home, "/")

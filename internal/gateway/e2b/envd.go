@@ -27,6 +27,8 @@ type guestFacts struct {
 	tokens atomic.Pointer[[]string]
 	spec   *api.Spec
 	public bool
+	// noUser says that commands run as root by default, even if the account defaultUser has been made since.
+	noUser bool
 	// rollout says that verifiers has made the sandbox. spoilt is set once that rollout has met a fault.
 	rollout bool
 	spoilt  atomic.Bool
@@ -49,6 +51,7 @@ func (f *guestFacts) knownTokens() []string {
 func factsOf(box *api.Sandbox) *guestFacts {
 	return &guestFacts{
 		public:  box.Labels[labelPublic] == "true",
+		noUser:  box.Labels[labelNoUser] != "",
 		spec:    &api.Spec{User: box.Spec.GetUser(), Workdir: box.Spec.GetWorkdir()},
 		rollout: frameworkOf(box.Labels) == verifiers,
 	}

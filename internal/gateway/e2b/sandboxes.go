@@ -28,6 +28,7 @@ const (
 	ownLabels     = "e2b."
 	labelTemplate = "e2b.template" // what the sandbox was created from
 	labelPublic   = "e2b.public"   // its ports need no token
+	labelNoUser   = "e2b.nouser"   // it was created without the default user
 	labelSource   = "e2b.source"   // the sandbox that a snapshot is of
 	labelName     = "e2b.name"     // a snapshot's name
 	labelHelper   = "e2b.helper"   // the sandbox serves builds of this template
@@ -125,7 +126,12 @@ func (h *Handler) create(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return err
 	}
-	return reply(w, http.StatusCreated, h.describe(r, boxes[0]))
+	box, err := h.settleDefaultUser(r.Context(), boxes[0])
+	if err != nil {
+		go func() { _ = h.sandbox(boxes[0].Id).Destroy(h.life) }() // or else it expires
+		return err
+	}
+	return reply(w, http.StatusCreated, h.describe(r, box))
 }
 
 // templateFor returns what a new sandbox starts from. Some frameworks leave the template at its default and name an

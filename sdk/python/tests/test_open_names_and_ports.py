@@ -37,16 +37,18 @@ def test_a_kill_at_a_default_limit_reaches_a_published_port(proxy):
         made.remove(force=True)
 
 
-@pytest.mark.bug("CLI-4", "the fork's user is user")
 def test_a_fork_runs_commands_as_its_parents_user():
+    """CLI-4."""
     with Client() as yard, yard.create("base") as box:
         box.exec("userdel -r user")
         box.snapshot().publish("no-user")
     with e2b.Sandbox.create("no-user") as parent:
         parent.commands.run("useradd -m user")
         with parent.fork(count=1)[0] as fork:
-            users = [one.commands.run("whoami").stdout.strip() for one in (parent, fork)]
-    assert users[0] == users[1], f"the fork's user is {users[1]}"
+            assert [one.commands.run("whoami; pwd").stdout for one in (parent, fork)] == ["root\n/root\n"] * 2
+        with e2b.Sandbox.create(parent.create_snapshot().snapshot_id) as later:
+            assert later.commands.run("whoami").stdout == "root\n"
+            assert later.commands.run("whoami", user="user").stdout == "user\n"
 
 
 @pytest.mark.bug("CLI-5", "127.0.0.12")
