@@ -50,6 +50,15 @@ func withCommandDeadline(r *http.Request) (context.Context, context.CancelFunc) 
 	return context.WithTimeout(r.Context(), time.Duration(ms)*time.Millisecond)
 }
 
+// aheadOfDeadline ends just before ctx would, so that a call can say that it was kept waiting before its SDK raises a timeout.
+func aheadOfDeadline(ctx context.Context) (context.Context, context.CancelFunc) {
+	deadline, bounded := ctx.Deadline()
+	if !bounded {
+		return context.WithCancel(ctx)
+	}
+	return context.WithDeadline(ctx, deadline.Add(-min(askAhead, time.Until(deadline)/4)))
+}
+
 // factsInTime is facts, but gives up if a wait for etcd leaves guardDeadline too little time.
 func (h *Handler) factsInTime(ctx context.Context, id string) (*guestFacts, error) {
 	deadline, bounded := ctx.Deadline()
@@ -123,7 +132,7 @@ func (g *guest) guardDeadline(ctx context.Context, f *following) (context.Contex
 		return guarded, end
 	}
 	left := time.Until(deadline)
-	// Within so short a timeout a healthy host might not answer. Its silence then proves nothing, and only a hold excuses.
+	// Within so short a timeout a healthy host might not answer. Its silence then proves nothing, and only a hold or its verdict excuses.
 	brief := left < askAhead+leastExcuse
 	askAt, abortAt := left-askAhead, deadline.Add(-abortAhead)
 	if brief {
@@ -144,10 +153,11 @@ func (g *guest) guardDeadline(ctx context.Context, f *following) (context.Contex
 				interrupt(excuse)
 			}
 		})
+		await := g.awaitExcuse
 		if brief {
-			return
+			await = g.awaitVerdict
 		}
-		if excuse := g.awaitExcuse(asking, f); excuse != "" {
+		if excuse := await(asking, f); excuse != "" {
 			<-asking.Done()
 			interrupt(excuse)
 		}
@@ -177,31 +187,54 @@ func (g *guest) awaitExcuse(ctx context.Context, f *following) string {
 	}
 }
 
+// awaitVerdict asks until the host says why the command will end as interrupted, or ctx ends.
+func (g *guest) awaitVerdict(ctx context.Context, f *following) string {
+	for {
+		if stalled, _ := g.stalledSoFar(ctx, f); stalled.GetInterrupted() {
+			return stalled.Reason
+		}
+		select {
+		case <-ctx.Done():
+			return ""
+		case <-time.After(abortAhead / 3):
+		}
+	}
+}
+
 // excuse returns why a running command has not had all of its time, or "" if it has.
 func (g *guest) excuse(ctx context.Context, f *following) string {
+	stalled, silence := g.stalledSoFar(ctx, f)
+	if silence != "" {
+		return silence
+	}
+	lost := time.Duration(f.delay.Load()) + excused(stalled)
+	if shared := sharing(stalled); shared < time.Since(f.arrived)/sharingShare {
+		lost -= shared
+	}
+	if lost < leastExcuse {
+		return stalled.GetReason() // a reset or a harmed job takes none of its time
+	}
+	return "it has lost " + lost.Round(time.Millisecond).String() + " through no fault of its own"
+}
+
+// stalledSoFar returns what the host says of a running command, or why it says nothing.
+func (g *guest) stalledSoFar(ctx context.Context, f *following) (_ *api.Stalled, silence string) {
 	command := f.command.Load()
 	if command == nil {
-		return "its sandbox is paused, or its host does not answer"
+		return nil, "its sandbox is paused, or its host does not answer"
 	}
 	// Begun keeps this from undoing a pause.
 	stream, err := g.yard.Guest.Attach(ctx, &api.AttachRequest{Target: g.box.Target(), Command: *command, FromNow: true, Begun: true, Leave: true})
 	if err != nil {
-		return "the cluster does not answer for it"
+		return nil, "the cluster does not answer for it"
 	}
 	defer stream.Close()
 	for stream.Receive() {
 		if started := stream.Msg().GetStarted(); started != nil {
-			lost := time.Duration(f.delay.Load()) + excused(started.Stalled)
-			if shared := sharing(started.Stalled); shared < time.Since(f.arrived)/sharingShare {
-				lost -= shared
-			}
-			if lost < leastExcuse {
-				return started.Stalled.GetReason() // a reset or a harmed job takes none of its time
-			}
-			return "it has lost " + lost.Round(time.Millisecond).String() + " through no fault of its own"
+			return started.Stalled, ""
 		}
 	}
-	return "it has not started, is paused, or its host does not answer"
+	return nil, "it has not started, is paused, or its host does not answer"
 }
 
 // excuseIfHeld does not wait long for etcd if the command has lost a second already, by not starting.

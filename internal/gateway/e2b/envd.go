@@ -244,7 +244,12 @@ func (g *guest) rpcError(ctx context.Context, err error) error {
 func unary[Req any](mux *http.ServeMux, procedure string, call func(*guest, context.Context, *Req) (object, error)) {
 	mux.Handle(procedure, connect.NewUnaryHandlerSimple(procedure, func(ctx context.Context, req *Req) (*object, error) {
 		g := guestOf(ctx)
-		res, err := call(g, ctx, req)
+		early, cancel := aheadOfDeadline(ctx)
+		defer cancel()
+		res, err := call(g, early, req)
+		if err != nil && errors.Is(early.Err(), context.DeadlineExceeded) {
+			err = api.Errorf(api.Interrupted, "the call was interrupted: its request_timeout is nearly up, as in a pause with a hold; it may yet take effect")
+		}
 		if res == nil {
 			res = object{}
 		}

@@ -39,7 +39,7 @@ with forkyard.Client() as yard:
     box.pause()
     box.resume()
 with pytest.raises(e2b.SandboxException, match="was interrupted") as caught:
-    theirs.commands.run("sleep 600", timeout=4)
+    theirs.commands.run("sleep 600", timeout=timeout)
 assert not isinstance(caught.value, e2b.TimeoutException)
 """
 
@@ -101,7 +101,8 @@ def test_a_grade_that_needs_an_outside_connection_is_not_a_failure(yard):
         assert box.snapshot().grade(ASK).exit_code == 0, "a right solution was scored as wrong"
 
 
-def test_a_wait_for_a_harmed_job_is_no_timeout(yard):
-    """CLI-1."""
+@pytest.mark.parametrize("timeout", [4, 2.4])
+def test_a_wait_for_a_harmed_job_is_no_timeout(yard, timeout):
+    """CLI-1, and CL-13 for a timeout under 2.5 s."""
     assert os.environ["E2B_API_URL"].startswith("http://127.0.0.1:")
     subprocess.run([sys.executable, "-c", THROUGH_E2B, SERVER, *START], check=True, timeout=300)
