@@ -19,7 +19,7 @@ from urllib.parse import urlsplit
 from pydantic import PositiveFloat, model_validator
 from verifiers.v1.configs.agent import AgentConfig
 from verifiers.v1.errors import SandboxError
-from verifiers.v1.interception.relay import RELAY_SOURCE
+from verifiers.v1.interception.relay import RELAY_ROOT, RELAY_SOURCE, Relay
 from verifiers.v1.restore import LIVE
 from verifiers.v1.rollout import Rollout
 from verifiers.v1.runtimes import (
@@ -58,6 +58,8 @@ _latest: ContextVar[weakref.WeakSet[Rollout]] = ContextVar("forkyard_rollout")
 _scoring: ContextVar[set[ForkyardBackend] | None] = ContextVar("forkyard_scoring", default=None)
 #: While a rollout closes, how the cluster has held up its graders. Their starts and retries share one time limit.
 _excuses: ContextVar[list[ForkyardError] | None] = ContextVar("forkyard_excuses", default=None)
+#: For how many seconds a checkpoint waits for a relay's open tool calls. The relay sends no new request meanwhile.
+_DRAIN = 2
 _unwatched_score, _unwatched_close = Task.score, Rollout.close
 
 
@@ -190,6 +192,7 @@ class ForkyardBackend(RuntimeBackend):
         )
         self._trial = Trial(container, {**config.labels, "verifiers.rollout": self.name})
         self._has_started, self._is_gone = False, False
+        self._may_be_held = bool(config.snapshot)
         #: Those that run in it, and the one on whose behalf it was made.
         self._rollouts: weakref.WeakSet[Rollout] = weakref.WeakSet()
         self._served = weakref.WeakSet(one for one in _latest.get(self._rollouts) if not one.trace.is_completed)
@@ -336,6 +339,8 @@ class ForkyardBackend(RuntimeBackend):
         self, runtime: Runtime, argv: list[str], env: dict[str, str], *, program: Program | None = None
     ) -> ProgramResult:
         setting, key = self._setting(runtime, env), new_key()
+        if program:
+            await self._release_restored_relays()
 
         async def run_program(box: AsyncSandbox) -> Result:
             assert program
@@ -351,6 +356,7 @@ class ForkyardBackend(RuntimeBackend):
 
     async def attach(self, runtime: Runtime, job: dict[str, Any], *, program: Program | None = None) -> ProgramResult:
         async with self._killed_if_cancelled(job["command"]):
+            await self._release_restored_relays()
             command = self._trial.box.command(job["command"])
             return _program_result(await self._trial.as_docker(lambda _: _await_program(command, program or Program())))
 
@@ -361,6 +367,8 @@ class ForkyardBackend(RuntimeBackend):
         return _Process(self, command)
 
     async def run_background(self, runtime: Runtime, argv: list[str], env: dict[str, str], log: str) -> None:
+        if log.startswith(RELAY_ROOT) and "--pid" in argv and "--hold" not in argv:  # for `snapshot`
+            argv = [*argv, "--hold", f"{posixpath.dirname(log)}/hold", "--drained", f"{posixpath.dirname(log)}/drained"]
         async with self._box() as box:
             script = f'exec "$@" >{shlex.quote(log)} 2>&1'
             await box.start(["sh", "-c", script, "sh", *argv], **self._setting(runtime, env))
@@ -390,11 +398,27 @@ class ForkyardBackend(RuntimeBackend):
             await box._call("Yard/Update", network={"open": "*" in rules, "allow": allow})
 
     async def snapshot(self, taken: Callable[[Snapshot], None] | None = None) -> Snapshot:
-        async with self._box():
-            snapshot = Snapshot(id=await self._trial.snapshot(7 * LIFE))
-        if taken:
-            taken(snapshot)
+        """Holds the relays to the model. In a fork one would send its old token, which is refused, and so end the harness."""
+        async with contextlib.AsyncExitStack() as releases:
+            for relay in self._relays():
+                releases.push_async_callback(_release, relay)
+                await relay.hold(_DRAIN)
+            async with self._box():
+                snapshot = Snapshot(id=await self._trial.snapshot(7 * LIFE))
+            if taken:
+                taken(snapshot)
         return snapshot
+
+    def _relays(self) -> list[Relay]:
+        self._find_rollouts()
+        return [one._relay for one in self._rollouts if one._relay and one._relay.upstream and not one.closed]
+
+    async def _release_restored_relays(self) -> None:
+        """Comes before the harness is run or awaited, and so after verifiers has given the relays their new tokens."""
+        if self._may_be_held:
+            self._may_be_held = False
+            for relay in self._relays():
+                await _release(relay)
 
     async def wait_snapshot(self, snapshot: Snapshot) -> int | None:
         """A snapshot can be restored as soon as it has been taken."""
@@ -413,6 +437,10 @@ class ForkyardBackend(RuntimeBackend):
     @classmethod
     def restore_config(cls, config: ForkyardConfig, snapshot: Snapshot) -> ForkyardConfig:
         return ForkyardConfig(**config.model_dump() | {"snapshot": snapshot.id})
+
+
+async def _release(relay: Relay) -> None:
+    await run_shielded(relay.release())
 
 
 async def _await_program(command: AsyncCommand, program: Program) -> Result:

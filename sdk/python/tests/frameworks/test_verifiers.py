@@ -44,16 +44,16 @@ def test_page(cluster, run_page, model):
 
 
 async def test_a_checkpoint_goes_on_in_a_fork(model, monkeypatch):
-    wait = "echo 'world!' >>hello.txt; id=$(domainname); touch /began; until [ -e /attached -a $id != $(domainname) ]"
+    """CF-7. The harness calls the model as soon as it is in the fork, and its relay gets the new token late."""
+    wait = "echo 'world!' >>hello.txt; id=$(domainname); touch /began; until [ $id != $(domainname) ]"
     replies = [{"command": f"{wait}; do sleep 0.1; done"}, "Done."]
-    attach = ForkyardBackend.attach
+    start = ForkyardBackend.start
 
-    # verifiers starts a rollout afresh if its harness asks the model before the restored relay has the new token.
-    async def end_the_wait_and_attach(self, runtime, *args, **options):
-        await runtime.run(["touch", "/attached"], {})
-        return await attach(self, runtime, *args, **options)
+    async def start_slowly(self):
+        assert self.config.snapshot, "the rollout has begun afresh"
+        await start(self)
+        await asyncio.sleep(3)
 
-    monkeypatch.setattr(ForkyardBackend, "attach", end_the_wait_and_attach)
     async with EXAMPLE["server_at"](TRAINER) as server, AsyncClient() as yard:
         agent = vf.Agent(EXAMPLE["agent_config"](model(replies.__getitem__), checkpoint={}), interception=server)
         first = asyncio.ensure_future(agent.run(EXAMPLE["TASK"]))
@@ -64,6 +64,7 @@ async def test_a_checkpoint_goes_on_in_a_fork(model, monkeypatch):
         (saved,) = await save_all()
         first.cancel()
         await asyncio.wait([first])
+        monkeypatch.setattr(ForkyardBackend, "start", start_slowly)
         trace = await agent.run(EXAMPLE["TASK"], restore=saved)
         assert (trace.reward, trace.errors) == (1, [])
 
