@@ -79,7 +79,11 @@ func (e *BatchError) Unwrap() error { return e.Failed[0].Failure.Err() }
 // it returns every final outcome, and a *BatchError if some are failures.
 func (c *Client) Pause(ctx context.Context, b Batch) ([]*api.Outcome, error) {
 	b.pauses = true
-	return c.batch(ctx, c.Yard.Pause, b.telling((*Sandbox).paused))
+	began := make(map[*Sandbox]uint64, len(b.Sandboxes))
+	for _, s := range b.Sandboxes {
+		began[s] = s.history.now()
+	}
+	return c.batch(ctx, c.Yard.Pause, b.telling(func(s *Sandbox, o *api.Outcome) { s.paused(o, began[s]) }))
 }
 
 // Hold begins a Pause with Batch.Hold, and returns once the hosts have taken that on, which does not wait for any save.

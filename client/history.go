@@ -156,12 +156,32 @@ func (h *history) opening(ctx context.Context) (_ context.Context, done func()) 
 	}
 }
 
-// noteCount is for a fork, a recovery, a rollback or a pause that this very handle has made.
+// noteCount is for a fork, a recovery or a rollback that this very handle has made.
 func (h *history) noteCount() {
 	if h != nil {
 		h.mu.Lock()
 		defer h.mu.Unlock()
 		h.knowsCount = true
+	}
+}
+
+// now returns the present moment.
+func (h *history) now() uint64 {
+	if h == nil {
+		return 0
+	}
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	return h.tick()
+}
+
+// notePause is for one that began after that moment. It may be another goroutine's, so it accepts no call for its caller.
+func (h *history) notePause(began uint64) {
+	if h != nil {
+		h.mu.Lock()
+		defer h.mu.Unlock()
+		h.knowsCount = true
+		h.dropReadsBefore(began)
 	}
 }
 
@@ -315,10 +335,7 @@ func (h *history) saving() (saved func()) {
 		}
 		h.seen = slices.DeleteFunc(h.seen, func(p progress) bool { return p.at < began })
 		maps.DeleteFunc(h.recent, func(_ string, p progress) bool { return p.at < began })
-		h.reads = slices.DeleteFunc(h.reads, func(r *pastRead) bool { return r.at < began })
-		if h.forgottenRead < began {
-			h.forgottenRead = 0
-		}
+		h.dropReadsBefore(began)
 	}
 }
 

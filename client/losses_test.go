@@ -55,7 +55,7 @@ func (e lossEvent) happen(s *Sandbox) {
 	case e.Save == "snapshot":
 		h.saving()()
 	case e.Save == "pause":
-		s.paused(&api.Outcome{Generation: 1})
+		s.paused(&api.Outcome{Generation: 1}, s.history.now())
 	}
 	err := map[string]error{
 		"lost": api.Errorf(api.SandboxLost, ""), "interrupted": api.Errorf(api.Interrupted, ""),

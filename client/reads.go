@@ -75,6 +75,25 @@ func (h *history) addRead(r *pastRead) {
 	}
 }
 
+func (h *history) dropReadsBefore(moment uint64) {
+	h.reads = slices.DeleteFunc(h.reads, func(r *pastRead) bool { return r.at < moment })
+	if h.forgottenRead < moment {
+		h.forgottenRead = 0
+	}
+}
+
+// earlierAnswers returns a poll's answers but its last, if no lost call came before it. A save may have followed.
+func (l *losses) earlierAnswers() map[*pastRead]bool {
+	earlier, last := map[*pastRead]bool{}, map[[2]string]*pastRead{}
+	for _, p := range l.seen {
+		if p.read != nil && (len(l.replay) == 0 || p.at < l.replay[0].began) {
+			what := [2]string{p.read.container, p.read.name}
+			earlier[last[what]], last[what] = true, p.read
+		}
+	}
+	return earlier
+}
+
 // addReads adds those that may have come after the saved state, which is from after savedBegan.
 func (h *history) addReads(found *losses, generation, savedBegan uint64) {
 	if h.forgottenRead > savedBegan {

@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"time"
 
@@ -97,11 +98,22 @@ func replay(ctx context.Context, heir *Sandbox, lost *losses, queue time.Duratio
 		}
 		return commands[id]
 	}
+	maybeSaved, areSaved := lost.earlierAnswers(), false
+	awaitRead := func(read *pastRead) error {
+		if areSaved && maybeSaved[read] {
+			return nil
+		}
+		err := read.await(ctx, heir, queue)
+		if errors.Is(err, ErrDiverged) && maybeSaved[read] {
+			areSaved, err = true, nil
+		}
+		return err
+	}
 	awaitBefore := func(moment uint64) error {
 		for ; len(seen) > 0 && seen[0].at < moment; seen = seen[1:] {
 			var err error
 			if read := seen[0].read; read != nil {
-				err = read.await(ctx, heir, queue)
+				err = awaitRead(read)
 			} else {
 				err = command(seen[0].command).compare(ctx, heir, seen[0])
 			}

@@ -142,9 +142,10 @@ func (s *Sandbox) toRecover(salvaged bool) uint64 {
 	return 0
 }
 
-func (s *Sandbox) paused(o *api.Outcome) {
+// paused takes the outcome of a pause that began at that moment of its history.
+func (s *Sandbox) paused(o *api.Outcome, began uint64) {
 	if o.Failure == nil && o.Generation == s.Generation() {
-		s.history.noteCount()
+		s.history.notePause(began)
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -222,7 +223,7 @@ func (s *Sandbox) Snapshot(ctx context.Context, options ...Options) (*Snapshot, 
 	if err != nil {
 		return nil, err
 	}
-	if o.Key == "" { // a key may have found an earlier one
+	if o.Key == "" || info.Timing != nil { // a key may have found an earlier one, which comes with no timing
 		saved()
 	}
 	return &Snapshot{ID: info.Id, Info: info, client: s.client}, nil

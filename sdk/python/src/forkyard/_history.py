@@ -317,6 +317,10 @@ class History:
             self._counted_in = os.getpid()
         if self.network_changed < mark:
             self.network_changed = 0
+        while self.reads and self.reads[0].at < mark:
+            self.reads.popleft()
+        if self._forgotten_read < mark:
+            self._forgotten_read = 0
 
     def note_snapshot(self, mark: int, digest: str) -> None:
         """Is for one that began after that moment."""
@@ -327,10 +331,6 @@ class History:
         while self._seen and self._seen[0].at < mark:
             self._seen.popleft()
         self._progress = {command: last for command, last in self._progress.items() if last.at > mark}
-        while self.reads and self.reads[0].at < mark:
-            self.reads.popleft()
-        if self._forgotten_read < mark:
-            self._forgotten_read = 0
 
     def _drop_oldest(self) -> Call:
         self._bytes -= self._calls[0].size

@@ -207,10 +207,14 @@ class _Replay:
         self._heir, self._queue = heir, queue
         self._following: dict[str, tuple[AsyncCommand, asyncio.Task[Any]]] = {}
         self._names: dict[str, str] = {}
+        #: The moments of the reads that the saved state may be past, and of those that it has turned out to be past.
+        self._maybe_saved: set[int] = set()
+        self._saved: set[int] = set()
 
     async def run(self, losses: Losses, idle: float) -> None:
         """`idle` is the gap between the last call and the recovery."""
         seen, last = deque(losses.seen), 0.0
+        self._maybe_saved = _earlier_answers(losses)
         try:
             for call in (*losses.replay, None):
                 while seen and (not call or seen[0].at < call.began):
@@ -269,7 +273,7 @@ class _Replay:
     async def _await_read(self, read: Read) -> None:
         """Makes it until it gives what it gave. The heir remembers only that answer, as its caller saw no other."""
         heir, deadline = self._heir, time.monotonic() + _SLOWEST * read.seconds + self._queue
-        while True:
+        while read.at not in self._saved:
             probe = type(heir)(heir._client, heir.id)
             probe.generation, probe.host = heir.generation, heir.host
             with suppress(*READ_ERRORS):
@@ -280,7 +284,9 @@ class _Replay:
                     await probe._call(read.method, **read.request)
             if any(new.request == read.request and new.answer == read.answer for new in probe._history.reads):
                 return heir._history.note_read(read.method, read.request, heir.generation, read.answer)
-            if time.monotonic() > deadline:
+            if time.monotonic() > deadline and read.at in self._maybe_saved:
+                self._saved = self._maybe_saved
+            elif time.monotonic() > deadline:
                 name = f"{read.method.removeprefix('Guest/')} {read.request.get('path', '')}"
                 raise Diverged(f"the replay of {name} has not given what its caller had seen")
             await asyncio.sleep(0.01)
@@ -318,6 +324,14 @@ class _Replay:
         for stream, was in zip(STREAMS, ending.outputs or (), strict=False):
             _compare(name, stream, command._output[stream], command._checksum(stream), was)
         self._following.pop(ending.command)
+
+
+def _earlier_answers(losses: Losses) -> set[int]:
+    """Returns the moments of a poll's answers but its last, if no lost call came before it. A save may have followed."""
+    until = losses.replay[0].began if losses.replay else now()
+    reads = [read for read in losses.seen if isinstance(read, Read) and read.at < until]
+    last = {(read.method, repr(read.request)): read.at for read in reads}
+    return {read.at for read in reads} - set(last.values())
 
 
 async def _sleep_until(due: float) -> None:

@@ -398,7 +398,7 @@ class AsyncSandbox(Uncopied):
         labels = {**self._client._run_labels, **(labels or {})}
         began = self._history.note_save()
         answer = await self._call("Yard/TakeSnapshot", _SAVE_SECONDS, key, labels=labels or None, ttl=duration(ttl))
-        if key is None:  # a key may have found an earlier one
+        if key is None or "timing" in answer:  # a key may have found an earlier one, which comes with no timing
             self._history.note_snapshot(began, answer["digest"])
         warn_if_untried(self.id, answer)
         snapshot = AsyncSnapshot(self._client, answer["id"], "" if key is None else answer["digest"])

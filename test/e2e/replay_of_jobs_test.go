@@ -1,0 +1,46 @@
+package e2e
+
+import (
+	"context"
+	"testing"
+	"time"
+
+	"github.com/forkyard/forkyard/api"
+	"github.com/forkyard/forkyard/client"
+	"github.com/forkyard/forkyard/test/clustertest"
+)
+
+func TestAReplayKeepsCallsAndJobsInOrder(t *testing.T) {
+	t.Parallel()
+	c := clustertest.Start(t, "--hosts", "1", "--host-memory", "1GiB", "--host-lease", "5m")
+	create := func(t *testing.T) *client.Sandbox { return must(c.Create(t.Context(), "base"))(t) }
+
+	// LR-4
+	t.Run("WaitsForNoAnswerFromBeforeTheSave", func(t *testing.T) {
+		ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
+		defer cancel()
+		for _, save := range []string{"a pause", "a snapshot with a key", "another handle's"} {
+			box, queue := create(t), 10*time.Minute
+			sh(t, box, "mkfifo /go; (read </go; touch /done) >&- 2>&- &")
+			_, err := box.Stat(ctx, "/done")
+			wantKind(t, "a stat", err, api.NotFound)
+			sh(t, c.Sandbox(box.ID), "echo >/go; until [ -e /done ]; do sleep 0.01; done")
+			must(box.Stat(ctx, "/done"))(t)
+			switch save {
+			case "a pause":
+				check(t, box.Pause(ctx))
+			case "a snapshot with a key":
+				must(box.Snapshot(ctx, client.Options{Key: "once"}))(t)
+			default: // only this takes the replay its Queue
+				queue = 5 * time.Second
+				must(c.Sandbox(box.ID).Snapshot(ctx))(t)
+			}
+			check(t, box.Write(ctx, "/later", nil))
+			heir, _, err := box.Recover(ctx, client.Recovery{Replay: true, Queue: queue})
+			if err != nil {
+				t.Fatalf("after %s a replay gives %v", save, err)
+			}
+			must(heir.Stat(ctx, "/later"))(t)
+		}
+	})
+}
