@@ -2541,7 +2541,9 @@ type Target struct {
 	// Off, as a call means that the sandbox is wanted. Turn it on for a look that nobody has just asked for. See journal/bugs/watch-undoes-a-pause.md.
 	Passive bool `protobuf:"varint,75,opt,name=passive,proto3" json:"passive,omitempty"`
 	// For Exec, Dial and the calls on files, in a sandbox that has containers. The default is the one named "main", or else "default", or else the only one.
-	Container     string `protobuf:"bytes,250,opt,name=container,proto3" json:"container,omitempty"`
+	Container string `protobuf:"bytes,250,opt,name=container,proto3" json:"container,omitempty"`
+	// For ListCommands: first wait until the sandbox's programs have had this much time, or have nothing left to do in it. A replay repeats its caller's waits so.
+	AwaitJobsUs   int64 `protobuf:"varint,260,opt,name=await_jobs_us,json=awaitJobsUs,proto3" json:"await_jobs_us,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2623,6 +2625,13 @@ func (x *Target) GetContainer() string {
 		return x.Container
 	}
 	return ""
+}
+
+func (x *Target) GetAwaitJobsUs() int64 {
+	if x != nil {
+		return x.AwaitJobsUs
+	}
+	return 0
 }
 
 type GetRequest struct {
@@ -9722,7 +9731,7 @@ const file_api_yard_proto_rawDesc = "" +
 	"\x04spec\x18\x03 \x01(\v2\x11.forkyard.v1.SpecR\x04spec\x124\n" +
 	"\acreated\x18\x04 \x01(\v2\x1a.google.protobuf.TimestampR\acreated\x12#\n" +
 	"\rlogical_bytes\x18\x05 \x01(\x04R\flogicalBytes\x12\x1a\n" +
-	"\bmanifest\x18y \x01(\tR\bmanifest\"\xbf\x01\n" +
+	"\bmanifest\x18y \x01(\tR\bmanifest\"\xe4\x01\n" +
 	"\x06Target\x12\x18\n" +
 	"\asandbox\x18\x01 \x01(\tR\asandbox\x12\x1e\n" +
 	"\n" +
@@ -9732,7 +9741,8 @@ const file_api_yard_proto_rawDesc = "" +
 	"\x04host\x18\x04 \x01(\tR\x04host\x12\x1c\n" +
 	"\timpatient\x18F \x01(\bR\timpatient\x12\x18\n" +
 	"\apassive\x18K \x01(\bR\apassive\x12\x1d\n" +
-	"\tcontainer\x18\xfa\x01 \x01(\tR\tcontainer\"q\n" +
+	"\tcontainer\x18\xfa\x01 \x01(\tR\tcontainer\x12#\n" +
+	"\rawait_jobs_us\x18\x84\x02 \x01(\x03R\vawaitJobsUs\"q\n" +
 	"\n" +
 	"GetRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x13\n" +

@@ -30,8 +30,8 @@ type losses struct {
 	// obstacle says why a replay could not give the same state, if it could not.
 	obstacle       string
 	lacksProcesses bool
-	// idle is the gap after the last call.
-	idle time.Duration
+	// idle is the gap after the last call, and lastGap that before the first call that is left to its caller, if there is one.
+	idle, lastGap time.Duration
 }
 
 func (l *losses) addUnknown(what string) {
@@ -156,6 +156,8 @@ func (h *history) compare(calls []*pastCall, generation, saved uint64, running [
 		found.calls = append(found.calls, LostCall{c.String(), answered(c)})
 		if !isLeft {
 			found.replay = append(found.replay, *c)
+		} else if found.lastGap == 0 {
+			found.lastGap = c.gap
 		}
 	}
 	h.addWaits(&found, running, left, generation, savedBegan)

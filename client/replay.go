@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -135,6 +136,9 @@ func replay(ctx context.Context, heir *Sandbox, lost *losses, queue time.Duratio
 			return err
 		}
 		keepApart(last, call.gap)
+		if err := awaitJobs(ctx, heir, last, min(call.gap, max(queue, defaultQueue))); err != nil {
+			return err
+		}
 		last = time.Now()
 		var err error
 		if req, ok := call.req.(*api.ExecRequest); !ok {
@@ -156,7 +160,18 @@ func replay(ctx context.Context, heir *Sandbox, lost *losses, queue time.Duratio
 		return err
 	}
 	keepApart(last, lost.idle)
-	return nil
+	return awaitJobs(ctx, heir, last, min(cmp.Or(lost.lastGap, lost.idle), max(queue, defaultQueue)))
+}
+
+// awaitJobs repeats the rest of a caller's wait since last for as long as a program has work in it, as the caller may have waited for that.
+func awaitJobs(ctx context.Context, heir *Sandbox, last time.Time, gap time.Duration) error {
+	target := heir.Target()
+	target.AwaitJobsUs = time.Until(last.Add(gap)).Microseconds()
+	if target.AwaitJobsUs <= 0 {
+		return nil
+	}
+	_, err := guestCall(ctx, heir, heir.client.Guest.ListCommands, target)
+	return err
 }
 
 // keepApart repeats a caller's wait since last, up to a second. Python's bytecode goes by whole seconds, so files must not get closer times than they had.

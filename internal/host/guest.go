@@ -243,6 +243,11 @@ func (g guest) Move(ctx context.Context, req *api.MoveRequest) (*api.GuestRespon
 func (g guest) ListCommands(ctx context.Context, target *api.Target) (res *api.ListCommandsResponse, err error) {
 	res = &api.ListCommandsResponse{}
 	res.Generation, err = g.call(ctx, target, func(in *instance) (err error) {
+		if in.Sandbox != nil && target.AwaitJobsUs > 0 {
+			if err := command.AwaitJobs(ctx, in.Sandbox.Commands(), time.Duration(target.AwaitJobsUs)*time.Microsecond); err != nil {
+				return err
+			}
+		}
 		res.Commands, err = in.Commands().ListCommands(ctx)
 		res.Ended = in.Commands().ListEnded()
 		if in.Sandbox != nil {

@@ -15,6 +15,19 @@ func TestAReplayKeepsCallsAndJobsInOrder(t *testing.T) {
 	c := clustertest.Start(t, "--hosts", "1", "--host-memory", "1GiB", "--host-lease", "5m")
 	create := func(t *testing.T) *client.Sandbox { return must(c.Create(t.Context(), "base"))(t) }
 
+	// CF-3
+	t.Run("WaitsForAJobThatItsCallerHadSleptFor", func(t *testing.T) {
+		box := create(t)
+		sh(t, box, "(sleep 2; printf a >>/log) >&- 2>&- &")
+		time.Sleep(6 * time.Second)
+		sh(t, box, "printf b >>/log")
+		heir, _, err := box.Recover(t.Context(), client.Recovery{Replay: true})
+		check(t, err)
+		if text := must(heir.Read(t.Context(), "/log"))(t); string(text) != "ab" {
+			t.Errorf("its log is %q", text)
+		}
+	})
+
 	// LR-4
 	t.Run("WaitsForNoAnswerFromBeforeTheSave", func(t *testing.T) {
 		ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)

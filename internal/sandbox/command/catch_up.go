@@ -78,6 +78,29 @@ func (t *Table) CatchUp(ctx context.Context) error {
 	}
 }
 
+// AwaitJobs returns once t's programs have had that much time, or have nothing left to do in it.
+func AwaitJobs(ctx context.Context, t *Table, atMost time.Duration) error {
+	return t.Sandbox.Call(ctx, func(ctx context.Context) error {
+		wait := debt{owed: atMost, sinceNs: t.now()}
+		for left := atMost; left > 0; left = wait.left(t.now()) {
+			var busy, due bool
+			err := t.Sandbox.Inside(ctx, func(r *Run) error {
+				busy, due = t.work(ctx, r, left)
+				return nil
+			})
+			if err != nil || !busy && !due {
+				return err
+			}
+			select {
+			case <-ctx.Done():
+				return ctx.Err()
+			case <-time.After(min(wait.left(t.now()), timerInterval)):
+			}
+		}
+		return nil
+	})
+}
+
 // Owes reports whether CatchUp has anything to do.
 func (t *Table) Owes() bool {
 	t.mu.Lock()

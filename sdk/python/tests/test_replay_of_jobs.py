@@ -7,6 +7,26 @@ import pytest
 from forkyard import AsyncClient, NotFound
 
 
+# CF-3
+@pytest.mark.parametrize("then", ["an answered call", "a call after the recovery"])
+async def test_a_replay_waits_for_a_job_that_its_caller_had_slept_for(box, then):
+    await box.exec("(sleep 2; printf a >>/log) >&- 2>&- &")
+    await asyncio.sleep(6)
+    if then == "an answered call":
+        await box.exec("printf b >>/log")
+    heir = await box.recover(replay=True)
+    if then != "an answered call":
+        await heir.exec("printf b >>/log")
+    assert await heir.read("/log") == b"ab"
+
+
+async def test_a_replay_does_not_wait_for_an_idle_server(box):
+    await box.exec("sleep 9999 >&- 2>&- &")
+    await box.exec("true")
+    box._history._calls[-1].gap = 600
+    await asyncio.wait_for(box.recover(replay=True, queue=600), 120)
+
+
 # LR-4
 @pytest.mark.parametrize("save", ["a pause", "a snapshot with a key", "another client's"])
 async def test_a_replay_does_not_wait_for_an_answer_from_before_the_save(box, save):

@@ -173,6 +173,8 @@ class Losses:
     #: Why a replay could not give the same state, if it could not.
     obstacle: str = ""
     lacks_processes: bool = False
+    #: The gap before the first call that is left to its caller, if there is one.
+    last_gap: float | None = None
 
     def add_unknown(self, what: str) -> None:
         self.calls.append(LostCall(what, answered=True))
@@ -424,6 +426,8 @@ class History:
                 found.obstacle = f"it is not known whether the saved state lacks this call: {call}"
             if not is_left:
                 found.replay.append(call)
+            elif found.last_gap is None:
+                found.last_gap = call.gap
         self._add_waits(found, generation, {*running, *(call.key for call in found.replay)} - left, saved_began)
         found.seen += (read for read in self.reads if read.at > saved_began and read.generation in (0, generation))
         found.seen.sort(key=lambda seen: seen.at)

@@ -222,6 +222,7 @@ class _Replay:
                     last = time.monotonic() if isinstance(event, Ending) else last
                 # Python's bytecode goes by whole seconds, so files must not get closer times than they had.
                 await _sleep_until(last + min(call.gap if call else idle, _NEXT_SECOND))
+                await self._await_jobs(last, call.gap if call else losses.last_gap or idle)
                 if call:
                     await self._make(call)
                     last = time.monotonic()
@@ -230,6 +231,12 @@ class _Replay:
             for task in tasks:
                 task.cancel()
             await asyncio.gather(*tasks, return_exceptions=True)
+
+    async def _await_jobs(self, last: float, gap: float) -> None:
+        """Repeats the rest of a wait for as long as a program has work in it, as the caller may have waited for that."""
+        left = last + min(gap, max(self._queue, QUEUE)) - time.monotonic()
+        if last and left > 0:
+            await self._heir._list_commands(await_jobs=left)
 
     async def _make(self, call: Call) -> None:
         request = {name: value for name, value in call.request.items() if name not in _NOT_REPLAYED}
