@@ -9092,7 +9092,9 @@ type DialRequest struct {
 	Incarnation string `protobuf:"bytes,73,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
 	// A gateway sets it in the first message. Until the caller's data ends, it then sends a message at least every 250 ms, if need be an empty one.
 	// After 1.3 s without any, the host takes the connection for held up. That interrupts commands, unless the connection turns out to have been idle.
-	Beats         bool `protobuf:"varint,74,opt,name=beats,proto3" json:"beats,omitempty"`
+	Beats bool `protobuf:"varint,74,opt,name=beats,proto3" json:"beats,omitempty"`
+	// In the first message, for a caller that scores what the port answers, and may never hear a command's end.
+	Checks        *PortChecks `protobuf:"bytes,75,opt,name=checks,proto3" json:"checks,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -9183,6 +9185,76 @@ func (x *DialRequest) GetBeats() bool {
 	return false
 }
 
+func (x *DialRequest) GetChecks() *PortChecks {
+	if x != nil {
+		return x.Checks
+	}
+	return nil
+}
+
+// With PortChecks, a connection fails before any more of the program's bytes pass, if a fault would have interrupted a command in its place.
+// Whatever no connection has been told of yet fails the next one, once.
+type PortChecks struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// It also fails once the sandbox has met these limits, which its caller has not chosen.
+	Memory        bool `protobuf:"varint,1,opt,name=memory,proto3" json:"memory,omitempty"`
+	Processes     bool `protobuf:"varint,2,opt,name=processes,proto3" json:"processes,omitempty"`
+	Disk          bool `protobuf:"varint,3,opt,name=disk,proto3" json:"disk,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PortChecks) Reset() {
+	*x = PortChecks{}
+	mi := &file_api_yard_proto_msgTypes[98]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PortChecks) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PortChecks) ProtoMessage() {}
+
+func (x *PortChecks) ProtoReflect() protoreflect.Message {
+	mi := &file_api_yard_proto_msgTypes[98]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PortChecks.ProtoReflect.Descriptor instead.
+func (*PortChecks) Descriptor() ([]byte, []int) {
+	return file_api_yard_proto_rawDescGZIP(), []int{98}
+}
+
+func (x *PortChecks) GetMemory() bool {
+	if x != nil {
+		return x.Memory
+	}
+	return false
+}
+
+func (x *PortChecks) GetProcesses() bool {
+	if x != nil {
+		return x.Processes
+	}
+	return false
+}
+
+func (x *PortChecks) GetDisk() bool {
+	if x != nil {
+		return x.Disk
+	}
+	return false
+}
+
 // The first DialResponse is empty, and says that the port is connected.
 type DialResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -9195,7 +9267,7 @@ type DialResponse struct {
 
 func (x *DialResponse) Reset() {
 	*x = DialResponse{}
-	mi := &file_api_yard_proto_msgTypes[98]
+	mi := &file_api_yard_proto_msgTypes[99]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9207,7 +9279,7 @@ func (x *DialResponse) String() string {
 func (*DialResponse) ProtoMessage() {}
 
 func (x *DialResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[98]
+	mi := &file_api_yard_proto_msgTypes[99]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9220,7 +9292,7 @@ func (x *DialResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DialResponse.ProtoReflect.Descriptor instead.
 func (*DialResponse) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{98}
+	return file_api_yard_proto_rawDescGZIP(), []int{99}
 }
 
 func (x *DialResponse) GetData() []byte {
@@ -9249,7 +9321,7 @@ type RunOptions_Ulimit struct {
 
 func (x *RunOptions_Ulimit) Reset() {
 	*x = RunOptions_Ulimit{}
-	mi := &file_api_yard_proto_msgTypes[101]
+	mi := &file_api_yard_proto_msgTypes[102]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9261,7 +9333,7 @@ func (x *RunOptions_Ulimit) String() string {
 func (*RunOptions_Ulimit) ProtoMessage() {}
 
 func (x *RunOptions_Ulimit) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[101]
+	mi := &file_api_yard_proto_msgTypes[102]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9314,7 +9386,7 @@ type RunOptions_Tmpfs struct {
 
 func (x *RunOptions_Tmpfs) Reset() {
 	*x = RunOptions_Tmpfs{}
-	mi := &file_api_yard_proto_msgTypes[102]
+	mi := &file_api_yard_proto_msgTypes[103]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9326,7 +9398,7 @@ func (x *RunOptions_Tmpfs) String() string {
 func (*RunOptions_Tmpfs) ProtoMessage() {}
 
 func (x *RunOptions_Tmpfs) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[102]
+	mi := &file_api_yard_proto_msgTypes[103]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9404,7 +9476,7 @@ type Report_Row struct {
 
 func (x *Report_Row) Reset() {
 	*x = Report_Row{}
-	mi := &file_api_yard_proto_msgTypes[124]
+	mi := &file_api_yard_proto_msgTypes[125]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9416,7 +9488,7 @@ func (x *Report_Row) String() string {
 func (*Report_Row) ProtoMessage() {}
 
 func (x *Report_Row) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[124]
+	mi := &file_api_yard_proto_msgTypes[125]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -10378,7 +10450,7 @@ const file_api_yard_proto_rawDesc = "" +
 	"\aentries\x18\x01 \x03(\v2\x15.forkyard.v1.FileInfoR\aentries\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x02 \x01(\x04R\n" +
-	"generation\"\xe8\x01\n" +
+	"generation\"\x99\x02\n" +
 	"\vDialRequest\x12+\n" +
 	"\x06target\x18\x01 \x01(\v2\x13.forkyard.v1.TargetR\x06target\x12\x12\n" +
 	"\x04port\x18\x02 \x01(\rR\x04port\x12\x12\n" +
@@ -10388,7 +10460,13 @@ const file_api_yard_proto_rawDesc = "" +
 	"\tmarks_end\x18G \x01(\bR\bmarksEnd\x12\x10\n" +
 	"\x03end\x18H \x01(\bR\x03end\x12 \n" +
 	"\vincarnation\x18I \x01(\tR\vincarnation\x12\x14\n" +
-	"\x05beats\x18J \x01(\bR\x05beats\"4\n" +
+	"\x05beats\x18J \x01(\bR\x05beats\x12/\n" +
+	"\x06checks\x18K \x01(\v2\x17.forkyard.v1.PortChecksR\x06checks\"V\n" +
+	"\n" +
+	"PortChecks\x12\x16\n" +
+	"\x06memory\x18\x01 \x01(\bR\x06memory\x12\x1c\n" +
+	"\tprocesses\x18\x02 \x01(\bR\tprocesses\x12\x12\n" +
+	"\x04disk\x18\x03 \x01(\bR\x04disk\"4\n" +
 	"\fDialResponse\x12\x12\n" +
 	"\x04data\x18\x01 \x01(\fR\x04data\x12\x10\n" +
 	"\x03end\x18F \x01(\bR\x03end2\xbe\x13\n" +
@@ -10467,7 +10545,7 @@ func file_api_yard_proto_rawDescGZIP() []byte {
 }
 
 var file_api_yard_proto_enumTypes = make([]protoimpl.EnumInfo, 6)
-var file_api_yard_proto_msgTypes = make([]protoimpl.MessageInfo, 128)
+var file_api_yard_proto_msgTypes = make([]protoimpl.MessageInfo, 129)
 var file_api_yard_proto_goTypes = []any{
 	(Failure_Kind)(0),               // 0: forkyard.v1.Failure.Kind
 	(ContainerStatus_State)(0),      // 1: forkyard.v1.ContainerStatus.State
@@ -10573,60 +10651,61 @@ var file_api_yard_proto_goTypes = []any{
 	(*StatResponse)(nil),            // 101: forkyard.v1.StatResponse
 	(*ListDirResponse)(nil),         // 102: forkyard.v1.ListDirResponse
 	(*DialRequest)(nil),             // 103: forkyard.v1.DialRequest
-	(*DialResponse)(nil),            // 104: forkyard.v1.DialResponse
-	nil,                             // 105: forkyard.v1.Spec.EnvEntry
-	nil,                             // 106: forkyard.v1.Spec.ServicesEntry
-	(*RunOptions_Ulimit)(nil),       // 107: forkyard.v1.RunOptions.Ulimit
-	(*RunOptions_Tmpfs)(nil),        // 108: forkyard.v1.RunOptions.Tmpfs
-	nil,                             // 109: forkyard.v1.Container.EnvEntry
-	nil,                             // 110: forkyard.v1.Service.HeadersEntry
-	nil,                             // 111: forkyard.v1.Sandbox.LabelsEntry
-	nil,                             // 112: forkyard.v1.Snapshot.LabelsEntry
-	nil,                             // 113: forkyard.v1.ForkRequest.LabelsEntry
-	nil,                             // 114: forkyard.v1.ForkRequest.DigestsEntry
-	nil,                             // 115: forkyard.v1.DeleteSnapshotsRequest.LabelsEntry
-	nil,                             // 116: forkyard.v1.ListRequest.LabelsEntry
-	nil,                             // 117: forkyard.v1.UpdateRequest.LabelsEntry
-	nil,                             // 118: forkyard.v1.BatchRequest.LabelsEntry
-	nil,                             // 119: forkyard.v1.BatchRequest.GenerationsEntry
-	nil,                             // 120: forkyard.v1.BatchRequest.ServicesEntry
-	nil,                             // 121: forkyard.v1.TakeSnapshotRequest.LabelsEntry
-	nil,                             // 122: forkyard.v1.RollbackRequest.DigestsEntry
-	nil,                             // 123: forkyard.v1.BuildImageRequest.ArgsEntry
-	nil,                             // 124: forkyard.v1.StatusResponse.JanitorVersionsEntry
-	nil,                             // 125: forkyard.v1.StatusResponse.GatewayVersionsEntry
-	nil,                             // 126: forkyard.v1.ExecRequest.EnvEntry
-	nil,                             // 127: forkyard.v1.ExecRequest.SnapshotLabelsEntry
-	nil,                             // 128: forkyard.v1.PastLog.LabelsEntry
-	nil,                             // 129: forkyard.v1.ReportRequest.LabelsEntry
-	(*Report_Row)(nil),              // 130: forkyard.v1.Report.Row
-	nil,                             // 131: forkyard.v1.CommandInfo.EnvEntry
-	nil,                             // 132: forkyard.v1.WriteFileRequest.MetadataEntry
-	nil,                             // 133: forkyard.v1.FileInfo.MetadataEntry
-	(*durationpb.Duration)(nil),     // 134: google.protobuf.Duration
-	(*timestamppb.Timestamp)(nil),   // 135: google.protobuf.Timestamp
+	(*PortChecks)(nil),              // 104: forkyard.v1.PortChecks
+	(*DialResponse)(nil),            // 105: forkyard.v1.DialResponse
+	nil,                             // 106: forkyard.v1.Spec.EnvEntry
+	nil,                             // 107: forkyard.v1.Spec.ServicesEntry
+	(*RunOptions_Ulimit)(nil),       // 108: forkyard.v1.RunOptions.Ulimit
+	(*RunOptions_Tmpfs)(nil),        // 109: forkyard.v1.RunOptions.Tmpfs
+	nil,                             // 110: forkyard.v1.Container.EnvEntry
+	nil,                             // 111: forkyard.v1.Service.HeadersEntry
+	nil,                             // 112: forkyard.v1.Sandbox.LabelsEntry
+	nil,                             // 113: forkyard.v1.Snapshot.LabelsEntry
+	nil,                             // 114: forkyard.v1.ForkRequest.LabelsEntry
+	nil,                             // 115: forkyard.v1.ForkRequest.DigestsEntry
+	nil,                             // 116: forkyard.v1.DeleteSnapshotsRequest.LabelsEntry
+	nil,                             // 117: forkyard.v1.ListRequest.LabelsEntry
+	nil,                             // 118: forkyard.v1.UpdateRequest.LabelsEntry
+	nil,                             // 119: forkyard.v1.BatchRequest.LabelsEntry
+	nil,                             // 120: forkyard.v1.BatchRequest.GenerationsEntry
+	nil,                             // 121: forkyard.v1.BatchRequest.ServicesEntry
+	nil,                             // 122: forkyard.v1.TakeSnapshotRequest.LabelsEntry
+	nil,                             // 123: forkyard.v1.RollbackRequest.DigestsEntry
+	nil,                             // 124: forkyard.v1.BuildImageRequest.ArgsEntry
+	nil,                             // 125: forkyard.v1.StatusResponse.JanitorVersionsEntry
+	nil,                             // 126: forkyard.v1.StatusResponse.GatewayVersionsEntry
+	nil,                             // 127: forkyard.v1.ExecRequest.EnvEntry
+	nil,                             // 128: forkyard.v1.ExecRequest.SnapshotLabelsEntry
+	nil,                             // 129: forkyard.v1.PastLog.LabelsEntry
+	nil,                             // 130: forkyard.v1.ReportRequest.LabelsEntry
+	(*Report_Row)(nil),              // 131: forkyard.v1.Report.Row
+	nil,                             // 132: forkyard.v1.CommandInfo.EnvEntry
+	nil,                             // 133: forkyard.v1.WriteFileRequest.MetadataEntry
+	nil,                             // 134: forkyard.v1.FileInfo.MetadataEntry
+	(*durationpb.Duration)(nil),     // 135: google.protobuf.Duration
+	(*timestamppb.Timestamp)(nil),   // 136: google.protobuf.Timestamp
 }
 var file_api_yard_proto_depIdxs = []int32{
 	0,   // 0: forkyard.v1.Failure.kind:type_name -> forkyard.v1.Failure.Kind
-	134, // 1: forkyard.v1.Failure.retry_after:type_name -> google.protobuf.Duration
+	135, // 1: forkyard.v1.Failure.retry_after:type_name -> google.protobuf.Duration
 	8,   // 2: forkyard.v1.Failure.saved:type_name -> forkyard.v1.Saved
 	9,   // 3: forkyard.v1.Failure.salvage:type_name -> forkyard.v1.Salvage
 	78,  // 4: forkyard.v1.Failure.exit:type_name -> forkyard.v1.Exit
 	7,   // 5: forkyard.v1.Failure.otherwise:type_name -> forkyard.v1.Failure
-	135, // 6: forkyard.v1.Saved.at:type_name -> google.protobuf.Timestamp
+	136, // 6: forkyard.v1.Saved.at:type_name -> google.protobuf.Timestamp
 	11,  // 7: forkyard.v1.Spec.limits:type_name -> forkyard.v1.Limits
 	12,  // 8: forkyard.v1.Spec.network:type_name -> forkyard.v1.Network
-	105, // 9: forkyard.v1.Spec.env:type_name -> forkyard.v1.Spec.EnvEntry
+	106, // 9: forkyard.v1.Spec.env:type_name -> forkyard.v1.Spec.EnvEntry
 	23,  // 10: forkyard.v1.Spec.startup:type_name -> forkyard.v1.Startup
-	106, // 11: forkyard.v1.Spec.services:type_name -> forkyard.v1.Spec.ServicesEntry
-	134, // 12: forkyard.v1.Spec.save_every:type_name -> google.protobuf.Duration
+	107, // 11: forkyard.v1.Spec.services:type_name -> forkyard.v1.Spec.ServicesEntry
+	135, // 12: forkyard.v1.Spec.save_every:type_name -> google.protobuf.Duration
 	21,  // 13: forkyard.v1.Spec.restrictions:type_name -> forkyard.v1.Restrictions
 	15,  // 14: forkyard.v1.Spec.containers:type_name -> forkyard.v1.Container
 	14,  // 15: forkyard.v1.Spec.run_options:type_name -> forkyard.v1.RunOptions
 	19,  // 16: forkyard.v1.RunOptions.extra_hosts:type_name -> forkyard.v1.HostEntry
-	107, // 17: forkyard.v1.RunOptions.ulimits:type_name -> forkyard.v1.RunOptions.Ulimit
-	108, // 18: forkyard.v1.RunOptions.tmpfs:type_name -> forkyard.v1.RunOptions.Tmpfs
-	109, // 19: forkyard.v1.Container.env:type_name -> forkyard.v1.Container.EnvEntry
+	108, // 17: forkyard.v1.RunOptions.ulimits:type_name -> forkyard.v1.RunOptions.Ulimit
+	109, // 18: forkyard.v1.RunOptions.tmpfs:type_name -> forkyard.v1.RunOptions.Tmpfs
+	110, // 19: forkyard.v1.Container.env:type_name -> forkyard.v1.Container.EnvEntry
 	17,  // 20: forkyard.v1.Container.mounts:type_name -> forkyard.v1.Mount
 	19,  // 21: forkyard.v1.Container.extra_hosts:type_name -> forkyard.v1.HostEntry
 	23,  // 22: forkyard.v1.Container.startup:type_name -> forkyard.v1.Startup
@@ -10634,79 +10713,79 @@ var file_api_yard_proto_depIdxs = []int32{
 	16,  // 24: forkyard.v1.Container.restart:type_name -> forkyard.v1.Restart
 	1,   // 25: forkyard.v1.ContainerStatus.state:type_name -> forkyard.v1.ContainerStatus.State
 	2,   // 26: forkyard.v1.Dependency.condition:type_name -> forkyard.v1.Dependency.Condition
-	110, // 27: forkyard.v1.Service.headers:type_name -> forkyard.v1.Service.HeadersEntry
+	111, // 27: forkyard.v1.Service.headers:type_name -> forkyard.v1.Service.HeadersEntry
 	24,  // 28: forkyard.v1.Startup.health_times:type_name -> forkyard.v1.HealthTimes
 	3,   // 29: forkyard.v1.Sandbox.state:type_name -> forkyard.v1.Sandbox.State
 	13,  // 30: forkyard.v1.Sandbox.spec:type_name -> forkyard.v1.Spec
-	111, // 31: forkyard.v1.Sandbox.labels:type_name -> forkyard.v1.Sandbox.LabelsEntry
+	112, // 31: forkyard.v1.Sandbox.labels:type_name -> forkyard.v1.Sandbox.LabelsEntry
 	8,   // 32: forkyard.v1.Sandbox.saved:type_name -> forkyard.v1.Saved
-	135, // 33: forkyard.v1.Sandbox.created:type_name -> google.protobuf.Timestamp
-	135, // 34: forkyard.v1.Sandbox.expires:type_name -> google.protobuf.Timestamp
+	136, // 33: forkyard.v1.Sandbox.created:type_name -> google.protobuf.Timestamp
+	136, // 34: forkyard.v1.Sandbox.expires:type_name -> google.protobuf.Timestamp
 	26,  // 35: forkyard.v1.Sandbox.usage:type_name -> forkyard.v1.Usage
-	134, // 36: forkyard.v1.Sandbox.ttl:type_name -> google.protobuf.Duration
+	135, // 36: forkyard.v1.Sandbox.ttl:type_name -> google.protobuf.Duration
 	18,  // 37: forkyard.v1.Usage.containers:type_name -> forkyard.v1.ContainerStatus
 	13,  // 38: forkyard.v1.Snapshot.spec:type_name -> forkyard.v1.Spec
-	112, // 39: forkyard.v1.Snapshot.labels:type_name -> forkyard.v1.Snapshot.LabelsEntry
-	135, // 40: forkyard.v1.Snapshot.created:type_name -> google.protobuf.Timestamp
-	135, // 41: forkyard.v1.Snapshot.expires:type_name -> google.protobuf.Timestamp
+	113, // 39: forkyard.v1.Snapshot.labels:type_name -> forkyard.v1.Snapshot.LabelsEntry
+	136, // 40: forkyard.v1.Snapshot.created:type_name -> google.protobuf.Timestamp
+	136, // 41: forkyard.v1.Snapshot.expires:type_name -> google.protobuf.Timestamp
 	10,  // 42: forkyard.v1.Snapshot.timing:type_name -> forkyard.v1.Timing
 	13,  // 43: forkyard.v1.Image.spec:type_name -> forkyard.v1.Spec
-	135, // 44: forkyard.v1.Image.created:type_name -> google.protobuf.Timestamp
+	136, // 44: forkyard.v1.Image.created:type_name -> google.protobuf.Timestamp
 	28,  // 45: forkyard.v1.GetRequest.only_if:type_name -> forkyard.v1.Image
 	32,  // 46: forkyard.v1.ForkRequest.replaces:type_name -> forkyard.v1.Replaced
 	13,  // 47: forkyard.v1.ForkRequest.spec:type_name -> forkyard.v1.Spec
-	113, // 48: forkyard.v1.ForkRequest.labels:type_name -> forkyard.v1.ForkRequest.LabelsEntry
-	134, // 49: forkyard.v1.ForkRequest.ttl:type_name -> google.protobuf.Duration
-	134, // 50: forkyard.v1.ForkRequest.queue:type_name -> google.protobuf.Duration
+	114, // 48: forkyard.v1.ForkRequest.labels:type_name -> forkyard.v1.ForkRequest.LabelsEntry
+	135, // 49: forkyard.v1.ForkRequest.ttl:type_name -> google.protobuf.Duration
+	135, // 50: forkyard.v1.ForkRequest.queue:type_name -> google.protobuf.Duration
 	34,  // 51: forkyard.v1.ForkRequest.grafts:type_name -> forkyard.v1.Graft
-	114, // 52: forkyard.v1.ForkRequest.digests:type_name -> forkyard.v1.ForkRequest.DigestsEntry
+	115, // 52: forkyard.v1.ForkRequest.digests:type_name -> forkyard.v1.ForkRequest.DigestsEntry
 	28,  // 53: forkyard.v1.ForkRequest.only_if:type_name -> forkyard.v1.Image
-	115, // 54: forkyard.v1.DeleteSnapshotsRequest.labels:type_name -> forkyard.v1.DeleteSnapshotsRequest.LabelsEntry
-	134, // 55: forkyard.v1.RenewRunRequest.lease:type_name -> google.protobuf.Duration
-	134, // 56: forkyard.v1.RenewRunRequest.keep:type_name -> google.protobuf.Duration
+	116, // 54: forkyard.v1.DeleteSnapshotsRequest.labels:type_name -> forkyard.v1.DeleteSnapshotsRequest.LabelsEntry
+	135, // 55: forkyard.v1.RenewRunRequest.lease:type_name -> google.protobuf.Duration
+	135, // 56: forkyard.v1.RenewRunRequest.keep:type_name -> google.protobuf.Duration
 	38,  // 57: forkyard.v1.RenewRunRequest.last:type_name -> forkyard.v1.Renewal
-	135, // 58: forkyard.v1.Renewal.at:type_name -> google.protobuf.Timestamp
-	135, // 59: forkyard.v1.Renewal.others_lapse:type_name -> google.protobuf.Timestamp
-	135, // 60: forkyard.v1.Renewal.others_end:type_name -> google.protobuf.Timestamp
+	136, // 58: forkyard.v1.Renewal.at:type_name -> google.protobuf.Timestamp
+	136, // 59: forkyard.v1.Renewal.others_lapse:type_name -> google.protobuf.Timestamp
+	136, // 60: forkyard.v1.Renewal.others_end:type_name -> google.protobuf.Timestamp
 	25,  // 61: forkyard.v1.ForkResponse.sandboxes:type_name -> forkyard.v1.Sandbox
 	10,  // 62: forkyard.v1.ForkResponse.timing:type_name -> forkyard.v1.Timing
-	116, // 63: forkyard.v1.ListRequest.labels:type_name -> forkyard.v1.ListRequest.LabelsEntry
+	117, // 63: forkyard.v1.ListRequest.labels:type_name -> forkyard.v1.ListRequest.LabelsEntry
 	25,  // 64: forkyard.v1.ListSandboxesResponse.sandboxes:type_name -> forkyard.v1.Sandbox
 	27,  // 65: forkyard.v1.ListSnapshotsResponse.snapshots:type_name -> forkyard.v1.Snapshot
 	29,  // 66: forkyard.v1.UpdateRequest.target:type_name -> forkyard.v1.Target
-	134, // 67: forkyard.v1.UpdateRequest.ttl:type_name -> google.protobuf.Duration
+	135, // 67: forkyard.v1.UpdateRequest.ttl:type_name -> google.protobuf.Duration
 	12,  // 68: forkyard.v1.UpdateRequest.network:type_name -> forkyard.v1.Network
-	117, // 69: forkyard.v1.UpdateRequest.labels:type_name -> forkyard.v1.UpdateRequest.LabelsEntry
-	118, // 70: forkyard.v1.BatchRequest.labels:type_name -> forkyard.v1.BatchRequest.LabelsEntry
-	134, // 71: forkyard.v1.BatchRequest.queue:type_name -> google.protobuf.Duration
-	134, // 72: forkyard.v1.BatchRequest.deadline:type_name -> google.protobuf.Duration
-	119, // 73: forkyard.v1.BatchRequest.generations:type_name -> forkyard.v1.BatchRequest.GenerationsEntry
-	120, // 74: forkyard.v1.BatchRequest.services:type_name -> forkyard.v1.BatchRequest.ServicesEntry
+	118, // 69: forkyard.v1.UpdateRequest.labels:type_name -> forkyard.v1.UpdateRequest.LabelsEntry
+	119, // 70: forkyard.v1.BatchRequest.labels:type_name -> forkyard.v1.BatchRequest.LabelsEntry
+	135, // 71: forkyard.v1.BatchRequest.queue:type_name -> google.protobuf.Duration
+	135, // 72: forkyard.v1.BatchRequest.deadline:type_name -> google.protobuf.Duration
+	120, // 73: forkyard.v1.BatchRequest.generations:type_name -> forkyard.v1.BatchRequest.GenerationsEntry
+	121, // 74: forkyard.v1.BatchRequest.services:type_name -> forkyard.v1.BatchRequest.ServicesEntry
 	48,  // 75: forkyard.v1.Progress.outcomes:type_name -> forkyard.v1.Outcome
 	7,   // 76: forkyard.v1.Outcome.failure:type_name -> forkyard.v1.Failure
 	10,  // 77: forkyard.v1.Outcome.timing:type_name -> forkyard.v1.Timing
 	29,  // 78: forkyard.v1.TakeSnapshotRequest.target:type_name -> forkyard.v1.Target
-	121, // 79: forkyard.v1.TakeSnapshotRequest.labels:type_name -> forkyard.v1.TakeSnapshotRequest.LabelsEntry
-	134, // 80: forkyard.v1.TakeSnapshotRequest.ttl:type_name -> google.protobuf.Duration
+	122, // 79: forkyard.v1.TakeSnapshotRequest.labels:type_name -> forkyard.v1.TakeSnapshotRequest.LabelsEntry
+	135, // 80: forkyard.v1.TakeSnapshotRequest.ttl:type_name -> google.protobuf.Duration
 	29,  // 81: forkyard.v1.RollbackRequest.target:type_name -> forkyard.v1.Target
-	122, // 82: forkyard.v1.RollbackRequest.digests:type_name -> forkyard.v1.RollbackRequest.DigestsEntry
+	123, // 82: forkyard.v1.RollbackRequest.digests:type_name -> forkyard.v1.RollbackRequest.DigestsEntry
 	53,  // 83: forkyard.v1.DiffResponse.changes:type_name -> forkyard.v1.Change
 	4,   // 84: forkyard.v1.Change.kind:type_name -> forkyard.v1.Change.Kind
 	13,  // 85: forkyard.v1.ImportImageRequest.spec:type_name -> forkyard.v1.Spec
-	123, // 86: forkyard.v1.BuildImageRequest.args:type_name -> forkyard.v1.BuildImageRequest.ArgsEntry
+	124, // 86: forkyard.v1.BuildImageRequest.args:type_name -> forkyard.v1.BuildImageRequest.ArgsEntry
 	12,  // 87: forkyard.v1.BuildImageRequest.network:type_name -> forkyard.v1.Network
 	28,  // 88: forkyard.v1.NameImageRequest.only_if:type_name -> forkyard.v1.Image
 	28,  // 89: forkyard.v1.ListImagesResponse.images:type_name -> forkyard.v1.Image
 	64,  // 90: forkyard.v1.StatusResponse.hosts:type_name -> forkyard.v1.HostStatus
-	124, // 91: forkyard.v1.StatusResponse.janitor_versions:type_name -> forkyard.v1.StatusResponse.JanitorVersionsEntry
-	125, // 92: forkyard.v1.StatusResponse.gateway_versions:type_name -> forkyard.v1.StatusResponse.GatewayVersionsEntry
+	125, // 91: forkyard.v1.StatusResponse.janitor_versions:type_name -> forkyard.v1.StatusResponse.JanitorVersionsEntry
+	126, // 92: forkyard.v1.StatusResponse.gateway_versions:type_name -> forkyard.v1.StatusResponse.GatewayVersionsEntry
 	65,  // 93: forkyard.v1.HostStatus.load:type_name -> forkyard.v1.Load
 	86,  // 94: forkyard.v1.GuestResponse.stalled:type_name -> forkyard.v1.Stalled
 	29,  // 95: forkyard.v1.ExecRequest.target:type_name -> forkyard.v1.Target
-	126, // 96: forkyard.v1.ExecRequest.env:type_name -> forkyard.v1.ExecRequest.EnvEntry
-	134, // 97: forkyard.v1.ExecRequest.timeout:type_name -> google.protobuf.Duration
+	127, // 96: forkyard.v1.ExecRequest.env:type_name -> forkyard.v1.ExecRequest.EnvEntry
+	135, // 97: forkyard.v1.ExecRequest.timeout:type_name -> google.protobuf.Duration
 	75,  // 98: forkyard.v1.ExecRequest.pty:type_name -> forkyard.v1.Window
-	127, // 99: forkyard.v1.ExecRequest.snapshot_labels:type_name -> forkyard.v1.ExecRequest.SnapshotLabelsEntry
+	128, // 99: forkyard.v1.ExecRequest.snapshot_labels:type_name -> forkyard.v1.ExecRequest.SnapshotLabelsEntry
 	74,  // 100: forkyard.v1.ExecRequest.keep:type_name -> forkyard.v1.Keep
 	77,  // 101: forkyard.v1.ExecEvent.started:type_name -> forkyard.v1.Started
 	78,  // 102: forkyard.v1.ExecEvent.exit:type_name -> forkyard.v1.Exit
@@ -10715,156 +10794,157 @@ var file_api_yard_proto_depIdxs = []int32{
 	10,  // 105: forkyard.v1.Exit.timing:type_name -> forkyard.v1.Timing
 	86,  // 106: forkyard.v1.Exit.stalled:type_name -> forkyard.v1.Stalled
 	85,  // 107: forkyard.v1.CommandLog.entries:type_name -> forkyard.v1.LogEntry
-	128, // 108: forkyard.v1.PastLog.labels:type_name -> forkyard.v1.PastLog.LabelsEntry
-	135, // 109: forkyard.v1.PastLog.ended:type_name -> google.protobuf.Timestamp
+	129, // 108: forkyard.v1.PastLog.labels:type_name -> forkyard.v1.PastLog.LabelsEntry
+	136, // 109: forkyard.v1.PastLog.ended:type_name -> google.protobuf.Timestamp
 	79,  // 110: forkyard.v1.PastLog.log:type_name -> forkyard.v1.CommandLog
 	81,  // 111: forkyard.v1.PastLog.account:type_name -> forkyard.v1.Account
 	86,  // 112: forkyard.v1.Account.lost:type_name -> forkyard.v1.Stalled
-	129, // 113: forkyard.v1.ReportRequest.labels:type_name -> forkyard.v1.ReportRequest.LabelsEntry
+	130, // 113: forkyard.v1.ReportRequest.labels:type_name -> forkyard.v1.ReportRequest.LabelsEntry
 	81,  // 114: forkyard.v1.Report.total:type_name -> forkyard.v1.Account
-	130, // 115: forkyard.v1.Report.groups:type_name -> forkyard.v1.Report.Row
-	130, // 116: forkyard.v1.Report.slowest:type_name -> forkyard.v1.Report.Row
+	131, // 115: forkyard.v1.Report.groups:type_name -> forkyard.v1.Report.Row
+	131, // 116: forkyard.v1.Report.slowest:type_name -> forkyard.v1.Report.Row
 	80,  // 117: forkyard.v1.PastLogs.logs:type_name -> forkyard.v1.PastLog
-	135, // 118: forkyard.v1.LogEntry.started:type_name -> google.protobuf.Timestamp
+	136, // 118: forkyard.v1.LogEntry.started:type_name -> google.protobuf.Timestamp
 	78,  // 119: forkyard.v1.LogEntry.exit:type_name -> forkyard.v1.Exit
 	29,  // 120: forkyard.v1.AttachRequest.target:type_name -> forkyard.v1.Target
 	29,  // 121: forkyard.v1.InputRequest.target:type_name -> forkyard.v1.Target
 	29,  // 122: forkyard.v1.SignalRequest.target:type_name -> forkyard.v1.Target
 	29,  // 123: forkyard.v1.ResizeRequest.target:type_name -> forkyard.v1.Target
 	75,  // 124: forkyard.v1.ResizeRequest.window:type_name -> forkyard.v1.Window
-	131, // 125: forkyard.v1.CommandInfo.env:type_name -> forkyard.v1.CommandInfo.EnvEntry
+	132, // 125: forkyard.v1.CommandInfo.env:type_name -> forkyard.v1.CommandInfo.EnvEntry
 	91,  // 126: forkyard.v1.ListCommandsResponse.commands:type_name -> forkyard.v1.CommandInfo
 	91,  // 127: forkyard.v1.ListCommandsResponse.ended:type_name -> forkyard.v1.CommandInfo
 	93,  // 128: forkyard.v1.ListCommandsResponse.started_from:type_name -> forkyard.v1.SavedCalls
 	18,  // 129: forkyard.v1.ListCommandsResponse.containers:type_name -> forkyard.v1.ContainerStatus
 	29,  // 130: forkyard.v1.ReadFileRequest.target:type_name -> forkyard.v1.Target
 	29,  // 131: forkyard.v1.WriteFileRequest.target:type_name -> forkyard.v1.Target
-	132, // 132: forkyard.v1.WriteFileRequest.metadata:type_name -> forkyard.v1.WriteFileRequest.MetadataEntry
+	133, // 132: forkyard.v1.WriteFileRequest.metadata:type_name -> forkyard.v1.WriteFileRequest.MetadataEntry
 	29,  // 133: forkyard.v1.WriteArchiveRequest.target:type_name -> forkyard.v1.Target
 	5,   // 134: forkyard.v1.WriteArchiveRequest.links:type_name -> forkyard.v1.WriteArchiveRequest.Links
 	29,  // 135: forkyard.v1.PathRequest.target:type_name -> forkyard.v1.Target
 	29,  // 136: forkyard.v1.MoveRequest.target:type_name -> forkyard.v1.Target
-	135, // 137: forkyard.v1.FileInfo.modified:type_name -> google.protobuf.Timestamp
-	133, // 138: forkyard.v1.FileInfo.metadata:type_name -> forkyard.v1.FileInfo.MetadataEntry
+	136, // 137: forkyard.v1.FileInfo.modified:type_name -> google.protobuf.Timestamp
+	134, // 138: forkyard.v1.FileInfo.metadata:type_name -> forkyard.v1.FileInfo.MetadataEntry
 	100, // 139: forkyard.v1.StatResponse.info:type_name -> forkyard.v1.FileInfo
 	100, // 140: forkyard.v1.ListDirResponse.entries:type_name -> forkyard.v1.FileInfo
 	29,  // 141: forkyard.v1.DialRequest.target:type_name -> forkyard.v1.Target
-	22,  // 142: forkyard.v1.Spec.ServicesEntry.value:type_name -> forkyard.v1.Service
-	22,  // 143: forkyard.v1.BatchRequest.ServicesEntry.value:type_name -> forkyard.v1.Service
-	81,  // 144: forkyard.v1.Report.Row.account:type_name -> forkyard.v1.Account
-	31,  // 145: forkyard.v1.Yard.Fork:input_type -> forkyard.v1.ForkRequest
-	40,  // 146: forkyard.v1.Yard.AbandonFork:input_type -> forkyard.v1.AbandonForkRequest
-	6,   // 147: forkyard.v1.Yard.WatchSilence:input_type -> forkyard.v1.Empty
-	30,  // 148: forkyard.v1.Yard.GetSandbox:input_type -> forkyard.v1.GetRequest
-	42,  // 149: forkyard.v1.Yard.ListSandboxes:input_type -> forkyard.v1.ListRequest
-	45,  // 150: forkyard.v1.Yard.Update:input_type -> forkyard.v1.UpdateRequest
-	46,  // 151: forkyard.v1.Yard.Pause:input_type -> forkyard.v1.BatchRequest
-	46,  // 152: forkyard.v1.Yard.Hold:input_type -> forkyard.v1.BatchRequest
-	46,  // 153: forkyard.v1.Yard.Resume:input_type -> forkyard.v1.BatchRequest
-	46,  // 154: forkyard.v1.Yard.Destroy:input_type -> forkyard.v1.BatchRequest
-	46,  // 155: forkyard.v1.Yard.Park:input_type -> forkyard.v1.BatchRequest
-	49,  // 156: forkyard.v1.Yard.TakeSnapshot:input_type -> forkyard.v1.TakeSnapshotRequest
-	50,  // 157: forkyard.v1.Yard.Rollback:input_type -> forkyard.v1.RollbackRequest
-	30,  // 158: forkyard.v1.Yard.GetSnapshot:input_type -> forkyard.v1.GetRequest
-	42,  // 159: forkyard.v1.Yard.ListSnapshots:input_type -> forkyard.v1.ListRequest
-	30,  // 160: forkyard.v1.Yard.DeleteSnapshot:input_type -> forkyard.v1.GetRequest
-	35,  // 161: forkyard.v1.Yard.DeleteSnapshots:input_type -> forkyard.v1.DeleteSnapshotsRequest
-	51,  // 162: forkyard.v1.Yard.Diff:input_type -> forkyard.v1.DiffRequest
-	30,  // 163: forkyard.v1.Yard.GetLog:input_type -> forkyard.v1.GetRequest
-	42,  // 164: forkyard.v1.Yard.ListLogs:input_type -> forkyard.v1.ListRequest
-	82,  // 165: forkyard.v1.Yard.GetReport:input_type -> forkyard.v1.ReportRequest
-	37,  // 166: forkyard.v1.Yard.RenewRun:input_type -> forkyard.v1.RenewRunRequest
-	30,  // 167: forkyard.v1.Yard.ForgetRun:input_type -> forkyard.v1.GetRequest
-	54,  // 168: forkyard.v1.Yard.ImportImage:input_type -> forkyard.v1.ImportImageRequest
-	55,  // 169: forkyard.v1.Yard.PullImage:input_type -> forkyard.v1.PullImageRequest
-	56,  // 170: forkyard.v1.Yard.BuildImage:input_type -> forkyard.v1.BuildImageRequest
-	57,  // 171: forkyard.v1.Yard.NameImage:input_type -> forkyard.v1.NameImageRequest
-	30,  // 172: forkyard.v1.Yard.GetImage:input_type -> forkyard.v1.GetRequest
-	58,  // 173: forkyard.v1.Yard.ListImages:input_type -> forkyard.v1.ListImagesRequest
-	30,  // 174: forkyard.v1.Yard.DeleteImage:input_type -> forkyard.v1.GetRequest
-	60,  // 175: forkyard.v1.Yard.Status:input_type -> forkyard.v1.StatusRequest
-	66,  // 176: forkyard.v1.Yard.Evict:input_type -> forkyard.v1.EvictRequest
-	67,  // 177: forkyard.v1.Yard.Drain:input_type -> forkyard.v1.DrainRequest
-	30,  // 178: forkyard.v1.Yard.ForgetHost:input_type -> forkyard.v1.GetRequest
-	68,  // 179: forkyard.v1.Yard.Collect:input_type -> forkyard.v1.CollectRequest
-	70,  // 180: forkyard.v1.Yard.Fsck:input_type -> forkyard.v1.FsckRequest
-	39,  // 181: forkyard.v1.Yard.DeclareRestore:input_type -> forkyard.v1.DeclareRestoreRequest
-	62,  // 182: forkyard.v1.Yard.RaiseLevel:input_type -> forkyard.v1.RaiseLevelRequest
-	73,  // 183: forkyard.v1.Guest.Exec:input_type -> forkyard.v1.ExecRequest
-	87,  // 184: forkyard.v1.Guest.Attach:input_type -> forkyard.v1.AttachRequest
-	88,  // 185: forkyard.v1.Guest.Input:input_type -> forkyard.v1.InputRequest
-	89,  // 186: forkyard.v1.Guest.Signal:input_type -> forkyard.v1.SignalRequest
-	90,  // 187: forkyard.v1.Guest.Resize:input_type -> forkyard.v1.ResizeRequest
-	29,  // 188: forkyard.v1.Guest.ListCommands:input_type -> forkyard.v1.Target
-	94,  // 189: forkyard.v1.Guest.ReadFile:input_type -> forkyard.v1.ReadFileRequest
-	96,  // 190: forkyard.v1.Guest.WriteFile:input_type -> forkyard.v1.WriteFileRequest
-	97,  // 191: forkyard.v1.Guest.WriteArchive:input_type -> forkyard.v1.WriteArchiveRequest
-	98,  // 192: forkyard.v1.Guest.ReadArchive:input_type -> forkyard.v1.PathRequest
-	98,  // 193: forkyard.v1.Guest.Stat:input_type -> forkyard.v1.PathRequest
-	98,  // 194: forkyard.v1.Guest.ListDir:input_type -> forkyard.v1.PathRequest
-	98,  // 195: forkyard.v1.Guest.MakeDir:input_type -> forkyard.v1.PathRequest
-	98,  // 196: forkyard.v1.Guest.Remove:input_type -> forkyard.v1.PathRequest
-	99,  // 197: forkyard.v1.Guest.Move:input_type -> forkyard.v1.MoveRequest
-	103, // 198: forkyard.v1.Guest.Dial:input_type -> forkyard.v1.DialRequest
-	41,  // 199: forkyard.v1.Yard.Fork:output_type -> forkyard.v1.ForkResponse
-	6,   // 200: forkyard.v1.Yard.AbandonFork:output_type -> forkyard.v1.Empty
-	33,  // 201: forkyard.v1.Yard.WatchSilence:output_type -> forkyard.v1.Silence
-	25,  // 202: forkyard.v1.Yard.GetSandbox:output_type -> forkyard.v1.Sandbox
-	43,  // 203: forkyard.v1.Yard.ListSandboxes:output_type -> forkyard.v1.ListSandboxesResponse
-	25,  // 204: forkyard.v1.Yard.Update:output_type -> forkyard.v1.Sandbox
-	47,  // 205: forkyard.v1.Yard.Pause:output_type -> forkyard.v1.Progress
-	47,  // 206: forkyard.v1.Yard.Hold:output_type -> forkyard.v1.Progress
-	47,  // 207: forkyard.v1.Yard.Resume:output_type -> forkyard.v1.Progress
-	47,  // 208: forkyard.v1.Yard.Destroy:output_type -> forkyard.v1.Progress
-	47,  // 209: forkyard.v1.Yard.Park:output_type -> forkyard.v1.Progress
-	27,  // 210: forkyard.v1.Yard.TakeSnapshot:output_type -> forkyard.v1.Snapshot
-	25,  // 211: forkyard.v1.Yard.Rollback:output_type -> forkyard.v1.Sandbox
-	27,  // 212: forkyard.v1.Yard.GetSnapshot:output_type -> forkyard.v1.Snapshot
-	44,  // 213: forkyard.v1.Yard.ListSnapshots:output_type -> forkyard.v1.ListSnapshotsResponse
-	6,   // 214: forkyard.v1.Yard.DeleteSnapshot:output_type -> forkyard.v1.Empty
-	36,  // 215: forkyard.v1.Yard.DeleteSnapshots:output_type -> forkyard.v1.DeleteSnapshotsResponse
-	52,  // 216: forkyard.v1.Yard.Diff:output_type -> forkyard.v1.DiffResponse
-	79,  // 217: forkyard.v1.Yard.GetLog:output_type -> forkyard.v1.CommandLog
-	84,  // 218: forkyard.v1.Yard.ListLogs:output_type -> forkyard.v1.PastLogs
-	83,  // 219: forkyard.v1.Yard.GetReport:output_type -> forkyard.v1.Report
-	38,  // 220: forkyard.v1.Yard.RenewRun:output_type -> forkyard.v1.Renewal
-	6,   // 221: forkyard.v1.Yard.ForgetRun:output_type -> forkyard.v1.Empty
-	28,  // 222: forkyard.v1.Yard.ImportImage:output_type -> forkyard.v1.Image
-	28,  // 223: forkyard.v1.Yard.PullImage:output_type -> forkyard.v1.Image
-	28,  // 224: forkyard.v1.Yard.BuildImage:output_type -> forkyard.v1.Image
-	28,  // 225: forkyard.v1.Yard.NameImage:output_type -> forkyard.v1.Image
-	28,  // 226: forkyard.v1.Yard.GetImage:output_type -> forkyard.v1.Image
-	59,  // 227: forkyard.v1.Yard.ListImages:output_type -> forkyard.v1.ListImagesResponse
-	6,   // 228: forkyard.v1.Yard.DeleteImage:output_type -> forkyard.v1.Empty
-	61,  // 229: forkyard.v1.Yard.Status:output_type -> forkyard.v1.StatusResponse
-	6,   // 230: forkyard.v1.Yard.Evict:output_type -> forkyard.v1.Empty
-	47,  // 231: forkyard.v1.Yard.Drain:output_type -> forkyard.v1.Progress
-	6,   // 232: forkyard.v1.Yard.ForgetHost:output_type -> forkyard.v1.Empty
-	69,  // 233: forkyard.v1.Yard.Collect:output_type -> forkyard.v1.CollectResponse
-	71,  // 234: forkyard.v1.Yard.Fsck:output_type -> forkyard.v1.FsckResponse
-	6,   // 235: forkyard.v1.Yard.DeclareRestore:output_type -> forkyard.v1.Empty
-	63,  // 236: forkyard.v1.Yard.RaiseLevel:output_type -> forkyard.v1.RaiseLevelResponse
-	76,  // 237: forkyard.v1.Guest.Exec:output_type -> forkyard.v1.ExecEvent
-	76,  // 238: forkyard.v1.Guest.Attach:output_type -> forkyard.v1.ExecEvent
-	72,  // 239: forkyard.v1.Guest.Input:output_type -> forkyard.v1.GuestResponse
-	72,  // 240: forkyard.v1.Guest.Signal:output_type -> forkyard.v1.GuestResponse
-	72,  // 241: forkyard.v1.Guest.Resize:output_type -> forkyard.v1.GuestResponse
-	92,  // 242: forkyard.v1.Guest.ListCommands:output_type -> forkyard.v1.ListCommandsResponse
-	95,  // 243: forkyard.v1.Guest.ReadFile:output_type -> forkyard.v1.ReadFileResponse
-	72,  // 244: forkyard.v1.Guest.WriteFile:output_type -> forkyard.v1.GuestResponse
-	72,  // 245: forkyard.v1.Guest.WriteArchive:output_type -> forkyard.v1.GuestResponse
-	95,  // 246: forkyard.v1.Guest.ReadArchive:output_type -> forkyard.v1.ReadFileResponse
-	101, // 247: forkyard.v1.Guest.Stat:output_type -> forkyard.v1.StatResponse
-	102, // 248: forkyard.v1.Guest.ListDir:output_type -> forkyard.v1.ListDirResponse
-	72,  // 249: forkyard.v1.Guest.MakeDir:output_type -> forkyard.v1.GuestResponse
-	72,  // 250: forkyard.v1.Guest.Remove:output_type -> forkyard.v1.GuestResponse
-	72,  // 251: forkyard.v1.Guest.Move:output_type -> forkyard.v1.GuestResponse
-	104, // 252: forkyard.v1.Guest.Dial:output_type -> forkyard.v1.DialResponse
-	199, // [199:253] is the sub-list for method output_type
-	145, // [145:199] is the sub-list for method input_type
-	145, // [145:145] is the sub-list for extension type_name
-	145, // [145:145] is the sub-list for extension extendee
-	0,   // [0:145] is the sub-list for field type_name
+	104, // 142: forkyard.v1.DialRequest.checks:type_name -> forkyard.v1.PortChecks
+	22,  // 143: forkyard.v1.Spec.ServicesEntry.value:type_name -> forkyard.v1.Service
+	22,  // 144: forkyard.v1.BatchRequest.ServicesEntry.value:type_name -> forkyard.v1.Service
+	81,  // 145: forkyard.v1.Report.Row.account:type_name -> forkyard.v1.Account
+	31,  // 146: forkyard.v1.Yard.Fork:input_type -> forkyard.v1.ForkRequest
+	40,  // 147: forkyard.v1.Yard.AbandonFork:input_type -> forkyard.v1.AbandonForkRequest
+	6,   // 148: forkyard.v1.Yard.WatchSilence:input_type -> forkyard.v1.Empty
+	30,  // 149: forkyard.v1.Yard.GetSandbox:input_type -> forkyard.v1.GetRequest
+	42,  // 150: forkyard.v1.Yard.ListSandboxes:input_type -> forkyard.v1.ListRequest
+	45,  // 151: forkyard.v1.Yard.Update:input_type -> forkyard.v1.UpdateRequest
+	46,  // 152: forkyard.v1.Yard.Pause:input_type -> forkyard.v1.BatchRequest
+	46,  // 153: forkyard.v1.Yard.Hold:input_type -> forkyard.v1.BatchRequest
+	46,  // 154: forkyard.v1.Yard.Resume:input_type -> forkyard.v1.BatchRequest
+	46,  // 155: forkyard.v1.Yard.Destroy:input_type -> forkyard.v1.BatchRequest
+	46,  // 156: forkyard.v1.Yard.Park:input_type -> forkyard.v1.BatchRequest
+	49,  // 157: forkyard.v1.Yard.TakeSnapshot:input_type -> forkyard.v1.TakeSnapshotRequest
+	50,  // 158: forkyard.v1.Yard.Rollback:input_type -> forkyard.v1.RollbackRequest
+	30,  // 159: forkyard.v1.Yard.GetSnapshot:input_type -> forkyard.v1.GetRequest
+	42,  // 160: forkyard.v1.Yard.ListSnapshots:input_type -> forkyard.v1.ListRequest
+	30,  // 161: forkyard.v1.Yard.DeleteSnapshot:input_type -> forkyard.v1.GetRequest
+	35,  // 162: forkyard.v1.Yard.DeleteSnapshots:input_type -> forkyard.v1.DeleteSnapshotsRequest
+	51,  // 163: forkyard.v1.Yard.Diff:input_type -> forkyard.v1.DiffRequest
+	30,  // 164: forkyard.v1.Yard.GetLog:input_type -> forkyard.v1.GetRequest
+	42,  // 165: forkyard.v1.Yard.ListLogs:input_type -> forkyard.v1.ListRequest
+	82,  // 166: forkyard.v1.Yard.GetReport:input_type -> forkyard.v1.ReportRequest
+	37,  // 167: forkyard.v1.Yard.RenewRun:input_type -> forkyard.v1.RenewRunRequest
+	30,  // 168: forkyard.v1.Yard.ForgetRun:input_type -> forkyard.v1.GetRequest
+	54,  // 169: forkyard.v1.Yard.ImportImage:input_type -> forkyard.v1.ImportImageRequest
+	55,  // 170: forkyard.v1.Yard.PullImage:input_type -> forkyard.v1.PullImageRequest
+	56,  // 171: forkyard.v1.Yard.BuildImage:input_type -> forkyard.v1.BuildImageRequest
+	57,  // 172: forkyard.v1.Yard.NameImage:input_type -> forkyard.v1.NameImageRequest
+	30,  // 173: forkyard.v1.Yard.GetImage:input_type -> forkyard.v1.GetRequest
+	58,  // 174: forkyard.v1.Yard.ListImages:input_type -> forkyard.v1.ListImagesRequest
+	30,  // 175: forkyard.v1.Yard.DeleteImage:input_type -> forkyard.v1.GetRequest
+	60,  // 176: forkyard.v1.Yard.Status:input_type -> forkyard.v1.StatusRequest
+	66,  // 177: forkyard.v1.Yard.Evict:input_type -> forkyard.v1.EvictRequest
+	67,  // 178: forkyard.v1.Yard.Drain:input_type -> forkyard.v1.DrainRequest
+	30,  // 179: forkyard.v1.Yard.ForgetHost:input_type -> forkyard.v1.GetRequest
+	68,  // 180: forkyard.v1.Yard.Collect:input_type -> forkyard.v1.CollectRequest
+	70,  // 181: forkyard.v1.Yard.Fsck:input_type -> forkyard.v1.FsckRequest
+	39,  // 182: forkyard.v1.Yard.DeclareRestore:input_type -> forkyard.v1.DeclareRestoreRequest
+	62,  // 183: forkyard.v1.Yard.RaiseLevel:input_type -> forkyard.v1.RaiseLevelRequest
+	73,  // 184: forkyard.v1.Guest.Exec:input_type -> forkyard.v1.ExecRequest
+	87,  // 185: forkyard.v1.Guest.Attach:input_type -> forkyard.v1.AttachRequest
+	88,  // 186: forkyard.v1.Guest.Input:input_type -> forkyard.v1.InputRequest
+	89,  // 187: forkyard.v1.Guest.Signal:input_type -> forkyard.v1.SignalRequest
+	90,  // 188: forkyard.v1.Guest.Resize:input_type -> forkyard.v1.ResizeRequest
+	29,  // 189: forkyard.v1.Guest.ListCommands:input_type -> forkyard.v1.Target
+	94,  // 190: forkyard.v1.Guest.ReadFile:input_type -> forkyard.v1.ReadFileRequest
+	96,  // 191: forkyard.v1.Guest.WriteFile:input_type -> forkyard.v1.WriteFileRequest
+	97,  // 192: forkyard.v1.Guest.WriteArchive:input_type -> forkyard.v1.WriteArchiveRequest
+	98,  // 193: forkyard.v1.Guest.ReadArchive:input_type -> forkyard.v1.PathRequest
+	98,  // 194: forkyard.v1.Guest.Stat:input_type -> forkyard.v1.PathRequest
+	98,  // 195: forkyard.v1.Guest.ListDir:input_type -> forkyard.v1.PathRequest
+	98,  // 196: forkyard.v1.Guest.MakeDir:input_type -> forkyard.v1.PathRequest
+	98,  // 197: forkyard.v1.Guest.Remove:input_type -> forkyard.v1.PathRequest
+	99,  // 198: forkyard.v1.Guest.Move:input_type -> forkyard.v1.MoveRequest
+	103, // 199: forkyard.v1.Guest.Dial:input_type -> forkyard.v1.DialRequest
+	41,  // 200: forkyard.v1.Yard.Fork:output_type -> forkyard.v1.ForkResponse
+	6,   // 201: forkyard.v1.Yard.AbandonFork:output_type -> forkyard.v1.Empty
+	33,  // 202: forkyard.v1.Yard.WatchSilence:output_type -> forkyard.v1.Silence
+	25,  // 203: forkyard.v1.Yard.GetSandbox:output_type -> forkyard.v1.Sandbox
+	43,  // 204: forkyard.v1.Yard.ListSandboxes:output_type -> forkyard.v1.ListSandboxesResponse
+	25,  // 205: forkyard.v1.Yard.Update:output_type -> forkyard.v1.Sandbox
+	47,  // 206: forkyard.v1.Yard.Pause:output_type -> forkyard.v1.Progress
+	47,  // 207: forkyard.v1.Yard.Hold:output_type -> forkyard.v1.Progress
+	47,  // 208: forkyard.v1.Yard.Resume:output_type -> forkyard.v1.Progress
+	47,  // 209: forkyard.v1.Yard.Destroy:output_type -> forkyard.v1.Progress
+	47,  // 210: forkyard.v1.Yard.Park:output_type -> forkyard.v1.Progress
+	27,  // 211: forkyard.v1.Yard.TakeSnapshot:output_type -> forkyard.v1.Snapshot
+	25,  // 212: forkyard.v1.Yard.Rollback:output_type -> forkyard.v1.Sandbox
+	27,  // 213: forkyard.v1.Yard.GetSnapshot:output_type -> forkyard.v1.Snapshot
+	44,  // 214: forkyard.v1.Yard.ListSnapshots:output_type -> forkyard.v1.ListSnapshotsResponse
+	6,   // 215: forkyard.v1.Yard.DeleteSnapshot:output_type -> forkyard.v1.Empty
+	36,  // 216: forkyard.v1.Yard.DeleteSnapshots:output_type -> forkyard.v1.DeleteSnapshotsResponse
+	52,  // 217: forkyard.v1.Yard.Diff:output_type -> forkyard.v1.DiffResponse
+	79,  // 218: forkyard.v1.Yard.GetLog:output_type -> forkyard.v1.CommandLog
+	84,  // 219: forkyard.v1.Yard.ListLogs:output_type -> forkyard.v1.PastLogs
+	83,  // 220: forkyard.v1.Yard.GetReport:output_type -> forkyard.v1.Report
+	38,  // 221: forkyard.v1.Yard.RenewRun:output_type -> forkyard.v1.Renewal
+	6,   // 222: forkyard.v1.Yard.ForgetRun:output_type -> forkyard.v1.Empty
+	28,  // 223: forkyard.v1.Yard.ImportImage:output_type -> forkyard.v1.Image
+	28,  // 224: forkyard.v1.Yard.PullImage:output_type -> forkyard.v1.Image
+	28,  // 225: forkyard.v1.Yard.BuildImage:output_type -> forkyard.v1.Image
+	28,  // 226: forkyard.v1.Yard.NameImage:output_type -> forkyard.v1.Image
+	28,  // 227: forkyard.v1.Yard.GetImage:output_type -> forkyard.v1.Image
+	59,  // 228: forkyard.v1.Yard.ListImages:output_type -> forkyard.v1.ListImagesResponse
+	6,   // 229: forkyard.v1.Yard.DeleteImage:output_type -> forkyard.v1.Empty
+	61,  // 230: forkyard.v1.Yard.Status:output_type -> forkyard.v1.StatusResponse
+	6,   // 231: forkyard.v1.Yard.Evict:output_type -> forkyard.v1.Empty
+	47,  // 232: forkyard.v1.Yard.Drain:output_type -> forkyard.v1.Progress
+	6,   // 233: forkyard.v1.Yard.ForgetHost:output_type -> forkyard.v1.Empty
+	69,  // 234: forkyard.v1.Yard.Collect:output_type -> forkyard.v1.CollectResponse
+	71,  // 235: forkyard.v1.Yard.Fsck:output_type -> forkyard.v1.FsckResponse
+	6,   // 236: forkyard.v1.Yard.DeclareRestore:output_type -> forkyard.v1.Empty
+	63,  // 237: forkyard.v1.Yard.RaiseLevel:output_type -> forkyard.v1.RaiseLevelResponse
+	76,  // 238: forkyard.v1.Guest.Exec:output_type -> forkyard.v1.ExecEvent
+	76,  // 239: forkyard.v1.Guest.Attach:output_type -> forkyard.v1.ExecEvent
+	72,  // 240: forkyard.v1.Guest.Input:output_type -> forkyard.v1.GuestResponse
+	72,  // 241: forkyard.v1.Guest.Signal:output_type -> forkyard.v1.GuestResponse
+	72,  // 242: forkyard.v1.Guest.Resize:output_type -> forkyard.v1.GuestResponse
+	92,  // 243: forkyard.v1.Guest.ListCommands:output_type -> forkyard.v1.ListCommandsResponse
+	95,  // 244: forkyard.v1.Guest.ReadFile:output_type -> forkyard.v1.ReadFileResponse
+	72,  // 245: forkyard.v1.Guest.WriteFile:output_type -> forkyard.v1.GuestResponse
+	72,  // 246: forkyard.v1.Guest.WriteArchive:output_type -> forkyard.v1.GuestResponse
+	95,  // 247: forkyard.v1.Guest.ReadArchive:output_type -> forkyard.v1.ReadFileResponse
+	101, // 248: forkyard.v1.Guest.Stat:output_type -> forkyard.v1.StatResponse
+	102, // 249: forkyard.v1.Guest.ListDir:output_type -> forkyard.v1.ListDirResponse
+	72,  // 250: forkyard.v1.Guest.MakeDir:output_type -> forkyard.v1.GuestResponse
+	72,  // 251: forkyard.v1.Guest.Remove:output_type -> forkyard.v1.GuestResponse
+	72,  // 252: forkyard.v1.Guest.Move:output_type -> forkyard.v1.GuestResponse
+	105, // 253: forkyard.v1.Guest.Dial:output_type -> forkyard.v1.DialResponse
+	200, // [200:254] is the sub-list for method output_type
+	146, // [146:200] is the sub-list for method input_type
+	146, // [146:146] is the sub-list for extension type_name
+	146, // [146:146] is the sub-list for extension extendee
+	0,   // [0:146] is the sub-list for field type_name
 }
 
 func init() { file_api_yard_proto_init() }
@@ -10899,7 +10979,7 @@ func file_api_yard_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_yard_proto_rawDesc), len(file_api_yard_proto_rawDesc)),
 			NumEnums:      6,
-			NumMessages:   128,
+			NumMessages:   129,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

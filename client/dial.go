@@ -60,7 +60,8 @@ func (s *Sandbox) dial(ctx context.Context, port uint16) (*Conn, error) {
 	conn := &Conn{stream: stream, life: life, cancel: cancel, addr: &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1), Port: int(port)}}
 	conn.closed, conn.close = context.WithCancel(life)
 	conn.received = make(chan *api.DialResponse)
-	_ = stream.Send(&api.DialRequest{Target: s.Target(), Port: uint32(port), HalfClose: true, MarksEnd: true}) // if it fails, Receive says why
+	first := &api.DialRequest{Target: s.Target(), Port: uint32(port), HalfClose: true, MarksEnd: true, Checks: s.portChecks.Load()}
+	_ = stream.Send(first) // if it fails, Receive says why
 	if _, err := stream.Receive(); err != nil {
 		s.noteLoss(err)
 		conn.Abort()

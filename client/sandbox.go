@@ -35,6 +35,8 @@ type handle struct {
 	host     string
 	// These are as in api.Target.
 	impatient, passive atomic.Bool
+	// portChecks is as in api.DialRequest.
+	portChecks atomic.Pointer[api.PortChecks]
 	// history is nil with WithoutRecovery.
 	history  *history
 	recovery recovery
@@ -93,6 +95,9 @@ func (s *Sandbox) BeImpatient() { s.impatient.Store(true) }
 
 // BePassive keeps the handle's calls from resuming a paused sandbox.
 func (s *Sandbox) BePassive() { s.passive.Store(true) }
+
+// CheckPorts makes the handle's connections fail after a fault, for a caller that hears no command's end. See api.PortChecks.
+func (s *Sandbox) CheckPorts(checks *api.PortChecks) { s.portChecks.Store(checks) }
 
 // observe notes the generation of an answer, if it is the handle's first.
 func (s *Sandbox) observe(generation uint64) {

@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/forkyard/forkyard/api"
+	"github.com/forkyard/forkyard/internal/sandbox/command"
 	"github.com/forkyard/forkyard/internal/sandbox/hostend"
 	"github.com/forkyard/forkyard/internal/wire"
 )
@@ -42,6 +43,9 @@ func (g guest) Dial(ctx context.Context, stream *dialStream) error {
 				in.Sandbox.Commands().Harm("a connection to one of its ports was cut with its gateway")
 			}
 		})}
+		if req.Checks != nil {
+			conn = checked{conn.(*forwarded), command.WatchPort(in.Sandbox.Commands(), req.Checks)}
+		}
 		defer conn.Close()
 		defer context.AfterFunc(ctx, func() { _ = conn.Close() })()
 		passed := make(chan struct{}, 1)
@@ -80,6 +84,29 @@ func (f *forwarded) Close() error {
 }
 
 func (f *forwarded) CloseWrite() error { return f.Conn.(interface{ CloseWrite() error }).CloseWrite() }
+
+// A checked is a connection that passes on nothing, not even its end, that a fault may have changed.
+type checked struct {
+	*forwarded
+	watch *command.PortWatch
+}
+
+func (c checked) Write(data []byte) (int, error) {
+	if len(data) > 0 {
+		c.watch.NoteRequest()
+	}
+	return c.forwarded.Write(data)
+}
+
+func (c checked) Read(buffer []byte) (int, error) {
+	n, err := c.forwarded.Read(buffer)
+	if err == nil || errors.Is(err, io.EOF) {
+		if verdict := c.watch.CheckAnswer(); verdict != nil {
+			return 0, verdict
+		}
+	}
+	return n, err
+}
 
 // gatewayIsGone tells a call whose whole connection has ended from one that its caller has cancelled.
 func gatewayIsGone(ctx context.Context) (gone bool) {

@@ -185,15 +185,23 @@ func (c *container) endOf(res *client.Result, err error) end {
 	return end{fault: err}
 }
 
-// checkDefaultLimits fails if a command has met a limit that Docker does not have. Few containers set their disk, so that
+// defaultLimits says which of a container's limits Docker does not have. Few containers set their disk, so that
 // limit also counts as set with their memory. Otherwise an agent could always escape its score.
+func (s settings) defaultLimits(record *api.Sandbox) *api.PortChecks {
+	return &api.PortChecks{
+		Memory: s.Memory <= 0, Disk: s.Memory <= 0 && !s.OwnDisk,
+		Processes: s.PidsLimit <= 0 && record.Spec.GetLimits().GetProcesses() >= api.DefaultProcesses,
+	}
+}
+
+// checkDefaultLimits fails if a command has met one of those.
 func (c *container) checkDefaultLimits(exit *api.Exit) error {
-	switch {
-	case exit.OomKills > 0 && c.Memory <= 0:
+	switch defaults := c.defaultLimits(c.record); {
+	case exit.OomKills > 0 && defaults.Memory:
 		return api.Errorf(api.OutOfMemory, "a process was killed at the default limit of memory; give the container --memory")
-	case strings.Contains(exit.Hint, "processes and threads") && c.PidsLimit <= 0 && c.record.Spec.GetLimits().GetProcesses() >= api.DefaultProcesses:
+	case strings.Contains(exit.Hint, "processes and threads") && defaults.Processes:
 		return api.Errorf(api.LimitExceeded, "a fork was refused at the default limit of processes; give the container --pids-limit")
-	case strings.Contains(exit.Hint, "full, at its limit") && c.Memory <= 0 && !c.OwnDisk:
+	case strings.Contains(exit.Hint, "full, at its limit") && defaults.Disk:
 		return api.Errorf(api.LimitExceeded, "the container has filled its disk, whose default limit counts as its own only with --memory or --storage-opt")
 	}
 	return nil

@@ -149,9 +149,13 @@ func (p *Proxy) publish(ctx context.Context, containers, name string) (watch fun
 	case len(c.HostConfig.PortBindings) == 0:
 		return nil, nil
 	}
+	box, err := p.sandboxOf(ctx, c.ID)
+	if err != nil {
+		return nil, err
+	}
 	// The container that had a port may have ended just now.
 	for began := time.Now(); ; time.Sleep(time.Since(began)/4 + time.Millisecond) {
-		if err = p.hold(c.ID, c.HostConfig.PortBindings); !errors.Is(err, unix.EADDRINUSE) || time.Since(began) > 2*time.Second {
+		if err = p.hold(box, c.HostConfig.PortBindings); !errors.Is(err, unix.EADDRINUSE) || time.Since(began) > 2*time.Second {
 			break
 		}
 	}
@@ -174,10 +178,25 @@ func (p *Proxy) publish(ctx context.Context, containers, name string) (watch fun
 	}, nil
 }
 
-func (p *Proxy) hold(id string, all portBindings) error {
+// sandboxOf returns a handle whose connections carry verdicts. A client such as SWE-ReX sends all its commands through a port.
+func (p *Proxy) sandboxOf(ctx context.Context, id string) (*client.Sandbox, error) {
+	box := p.yard.SandboxAt(id, 1)
+	record, err := box.Get(ctx)
+	if err != nil {
+		return nil, err
+	}
+	var given settings
+	if err := json.Unmarshal([]byte(record.Labels[labelSettings]), &given); err != nil {
+		return nil, err
+	}
+	box.CheckPorts(given.defaultLimits(record))
+	return box, nil
+}
+
+func (p *Proxy) hold(box *client.Sandbox, all portBindings) error {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if held := p.published[id]; held != nil {
+	if held := p.published[box.ID]; held != nil {
 		held.holders++
 		return nil
 	}
@@ -192,10 +211,10 @@ func (p *Proxy) hold(id string, all portBindings) error {
 			}
 			p.reserved.release(b.HostPort)
 			held.listeners = append(held.listeners, listener)
-			go p.accept(listener, p.yard.SandboxAt(id, 1), port)
+			go p.accept(listener, box, port)
 		}
 	}
-	p.published[id] = held
+	p.published[box.ID] = held
 	return nil
 }
 

@@ -109,7 +109,7 @@ func (e *exchange) fault(err error) error {
 	}
 	why := api.FailureOf(err)
 	isOwn := func(ending string) bool { return strings.HasSuffix(why.Message, ending) }
-	if why.Kind != api.Unavailable && why.Kind != api.Refused && why.Kind != api.Incompatible && why.Kind != api.Corrupt ||
+	if !slices.Contains([]api.Failure_Kind{api.Unavailable, api.Refused, api.Incompatible, api.Corrupt, api.Interrupted}, why.Kind) ||
 		errors.Is(err, io.EOF) || errors.Is(err, context.Canceled) || isOwn(syscall.ECONNRESET.Error()) || isOwn(os.ErrDeadlineExceeded.Error()) {
 		return nil
 	}
@@ -162,6 +162,8 @@ func (g *guest) dial(ctx context.Context, port uint16) (*client.Conn, error) {
 	passive := g.sandbox(g.box.ID)
 	passive.BePassive()
 	passive.BeImpatient()
+	passive.CheckPorts(&api.PortChecks{})
+	g.box.CheckPorts(&api.PortChecks{})
 	for {
 		conn, err := passive.Dial(ctx, port)
 		if api.KindOf(err) != api.Interrupted {

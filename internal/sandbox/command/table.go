@@ -66,6 +66,8 @@ type Table struct {
 	suspicions []*string
 	// told has when each file call was last told of marks, and is not saved.
 	told map[uint64]telling
+	// toldPorts is what a PortWatch has last reported, and is not saved.
+	toldPorts portNews
 	// hoardedAt is when a fork was last refused while it was near its own limit, or had most of the host's threads.
 	hoardedAt time.Time
 	// earlierKills and earlierRefusals are what LimitsMet counts of earlier jails.

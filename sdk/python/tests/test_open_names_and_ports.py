@@ -1,9 +1,15 @@
 """Open bugs of the connectors."""
 
+import contextlib
 import http.client
+import os
+import time
+from urllib.parse import urlsplit
 
 import e2b
 import pytest
+from bugs.rig import stopped
+from hosts import daemon_of
 from test_docker import docker_host  # noqa: F401
 from test_docker_ports import fetch, proxy  # noqa: F401
 
@@ -16,25 +22,73 @@ SERVER = """
 import http.server, subprocess
 class Handler(http.server.SimpleHTTPRequestHandler):
     def do_POST(self):
-        code = subprocess.run(["python3", "-c", "b'x' * (2200 << 20)"]).returncode
+        code = subprocess.run(["bash", "-c", self.headers["Script"] + "; exit $?"]).returncode
         self.send_response(200, str(code))
         self.end_headers()
 http.server.HTTPServer(("", 8000), Handler).serve_forever()
 """
+GROW = "python3 -c 'b\"x\" * (2200 << 20)'"
+WAIT = "touch /tmp/began; until [ -e /tmp/go ]; do sleep 0.02; done"
 
 
-@pytest.mark.bug("CLI-2", "DID NOT RAISE")
-def test_a_kill_at_a_default_limit_reaches_a_published_port(proxy):
-    made = proxy.containers.run("base", ["python3", "-c", SERVER], ports={"8000/tcp": None}, detach=True)
+@contextlib.contextmanager
+def serving(proxy, **options):
+    made = proxy.containers.run("base", ["python3", "-c", SERVER], ports={"8000/tcp": None}, detach=True, **options)
     try:
         made.reload()
         fetch(port := int(made.ports["8000/tcp"][0]["HostPort"]))
-        connection = http.client.HTTPConnection("127.0.0.1", port)
-        connection.request("POST", "/")
-        with pytest.raises(ConnectionError):
-            connection.getresponse()
+        yield made, port
     finally:
         made.remove(force=True)
+
+
+def post(port, script, **headers):
+    connection = http.client.HTTPConnection("127.0.0.1", port)
+    connection.request("POST", "/", headers={"Script": script, **headers})
+    return connection
+
+
+def stall(cluster, id):
+    """Stops the daemon for two seconds under WAIT, and then lets that end."""
+    with Client() as yard:
+        box = yard.sandbox(id)
+        daemon = daemon_of(cluster, box.info().host)
+        box.exec("until [ -e /tmp/began ]; do sleep 0.02; done")
+        with stopped(daemon):
+            time.sleep(2)
+        box.write("/tmp/go", "")
+
+
+def test_a_kill_at_a_default_limit_reaches_a_published_port(proxy):
+    """CLI-2."""
+    with serving(proxy) as (_, port):
+        with pytest.raises(ConnectionError):
+            post(port, GROW).getresponse()
+        assert post(port, "true").getresponse().reason == "0"
+    with serving(proxy, mem_limit="100m") as (_, port):
+        assert post(port, GROW).getresponse().reason == "137"
+
+
+def test_a_fault_reaches_a_published_port(cluster, proxy):
+    """CLI-2."""
+    with serving(proxy) as (made, port):
+        connection = post(port, WAIT)
+        stall(cluster, made.id)
+        with pytest.raises(ConnectionError):
+            connection.getresponse()
+        assert post(port, "true").getresponse().reason == "0"
+
+
+def test_a_fault_reaches_a_port_through_e2b(cluster):
+    """CLI-2."""
+    with e2b.Sandbox.create() as box:
+        box.files.write("/tmp/server.py", SERVER)
+        box.commands.run("python3 /tmp/server.py >&- 2>/dev/null & until curl -s localhost:8000; do sleep 0.05; done")
+        headers = {"Host": box.get_host(8000), "E2b-Traffic-Access-Token": box.traffic_access_token}
+        connection = post(urlsplit(os.environ["E2B_SANDBOX_URL"]).port, WAIT, **headers)
+        stall(cluster, box.sandbox_id)
+        answer = connection.getresponse()
+        assert answer.status == 503 and b"was interrupted" in answer.read()
 
 
 def test_a_fork_runs_commands_as_its_parents_user():
