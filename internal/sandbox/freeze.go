@@ -61,6 +61,7 @@ func (cs *captures) freeze(ctx context.Context, r *run, sink pack.Sink, askedIdl
 		return nil, err
 	}
 	s.services.StopSockets()
+	s.commands.Resets.Review()
 	f.at.clocks, f.checkKills = s.clock.read(), cs.watchFrozen(r)
 	// It has left its turn if it had to wait for the child of a vfork.
 	if err := budget.RetakeTurn(ctx); err != nil {

@@ -128,7 +128,7 @@ func (l *launcher) launch(ctx context.Context, image *process.Image, options pro
 	var streams map[uint64]*os.File
 	if image != nil {
 		options.Reader = s.rt.cfg.Chunks
-		options.OpenMark = lazyfs.Unreported
+		options.OpenMark, options.ResetOutside = lazyfs.Unreported, s.commands.Resets.Watch
 		options.StatDir, options.Run = s.rt.cfg.Files.StatDir(), gauge.id
 		if streams, err = l.restore(ctx, r, image, options); err != nil {
 			return err

@@ -337,6 +337,9 @@ func (t *Table) endLocked(c *command) {
 	if len(t.marks) > 0 {
 		interrupt(c.Exit.Stalled, jobHarmed+t.marks[0].Reason)
 	}
+	if c.Bound != nil && t.Resets.Review() {
+		interrupt(c.Exit.Stalled, resetMet)
+	}
 	c.applyBound()
 	c.stopTiming()
 	t.applyWeightLocked()

@@ -108,6 +108,7 @@ func (t *Table) describe(ctx context.Context, leaves bool) (saved *CommandTable,
 		SavedAtUnixNs: time.Now().UnixNano(), Unreported: t.unreportedLocked(), Calls: t.Numbers.last.Load(),
 	}
 	saved.OomKills, saved.RefusedForks = t.limitsMetLocked()
+	saved.ForkResets = t.Resets.toSave(t.Level)
 	for _, ended := range t.Containers.ended {
 		saved.EndedContainers = append(saved.EndedContainers, proto.CloneOf(ended))
 	}
@@ -245,6 +246,7 @@ func (t *Table) Disconnect() {
 	t.earlierKills, t.earlierRefusals = t.limitsMetLocked()
 	t.run, t.pipesStopped, t.deferred = nil, true, nil
 	t.disconnects++
+	t.Resets.unwatch(false)
 	for _, c := range t.list {
 		if !c.Info.Pty {
 			t.closeFileLocked(c.input)

@@ -36,6 +36,9 @@ func (t *Table) unreportedLocked() *Unreported {
 // noteReportedLocked is called when c's result is sent to a caller. A job that ends unobserved reports nothing.
 func (t *Table) noteReportedLocked(c *command) {
 	t.reported = losses{max(t.reported.time, c.covers.time), max(t.reported.cuts, c.covers.cuts)}
+	if c.covers.cuts > 0 { // or else it had ended before the fork
+		t.Resets.unwatch(true)
+	}
 }
 
 func (u *Unreported) losses() losses {

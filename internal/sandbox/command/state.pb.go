@@ -24,6 +24,56 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+// ForkResets says, until a fork's first result, whether a program has met a connection to the outside that the fork has reset.
+type ForkResets int32
+
+const (
+	ForkResets_FORK_RESETS_NONE  ForkResets = 0
+	ForkResets_FORK_RESETS_UNMET ForkResets = 1
+	ForkResets_FORK_RESETS_MET   ForkResets = 2
+)
+
+// Enum value maps for ForkResets.
+var (
+	ForkResets_name = map[int32]string{
+		0: "FORK_RESETS_NONE",
+		1: "FORK_RESETS_UNMET",
+		2: "FORK_RESETS_MET",
+	}
+	ForkResets_value = map[string]int32{
+		"FORK_RESETS_NONE":  0,
+		"FORK_RESETS_UNMET": 1,
+		"FORK_RESETS_MET":   2,
+	}
+)
+
+func (x ForkResets) Enum() *ForkResets {
+	p := new(ForkResets)
+	*p = x
+	return p
+}
+
+func (x ForkResets) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (ForkResets) Descriptor() protoreflect.EnumDescriptor {
+	return file_internal_sandbox_command_state_proto_enumTypes[0].Descriptor()
+}
+
+func (ForkResets) Type() protoreflect.EnumType {
+	return &file_internal_sandbox_command_state_proto_enumTypes[0]
+}
+
+func (x ForkResets) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use ForkResets.Descriptor instead.
+func (ForkResets) EnumDescriptor() ([]byte, []int) {
+	return file_internal_sandbox_command_state_proto_rawDescGZIP(), []int{0}
+}
+
 type CommandTable struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Oldest first.
@@ -53,8 +103,10 @@ type CommandTable struct {
 	Calls uint64 `protobuf:"varint,230,opt,name=calls,proto3" json:"calls,omitempty"`
 	// From level 4 on.
 	EndedContainers []*EndedContainer `protobuf:"bytes,250,rep,name=ended_containers,json=endedContainers,proto3" json:"ended_containers,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// From level 5 on.
+	ForkResets    ForkResets `protobuf:"varint,260,opt,name=fork_resets,json=forkResets,proto3,enum=forkyard.sandbox.ForkResets" json:"fork_resets,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *CommandTable) Reset() {
@@ -197,6 +249,13 @@ func (x *CommandTable) GetEndedContainers() []*EndedContainer {
 		return x.EndedContainers
 	}
 	return nil
+}
+
+func (x *CommandTable) GetForkResets() ForkResets {
+	if x != nil {
+		return x.ForkResets
+	}
+	return ForkResets_FORK_RESETS_NONE
 }
 
 // An EndedContainer is one whose main command has exited, though it may have been started again.
@@ -957,7 +1016,7 @@ var File_internal_sandbox_command_state_proto protoreflect.FileDescriptor
 
 const file_internal_sandbox_command_state_proto_rawDesc = "" +
 	"\n" +
-	"$internal/sandbox/command/state.proto\x12\x10forkyard.sandbox\x1a\x0eapi/yard.proto\"\xd9\x04\n" +
+	"$internal/sandbox/command/state.proto\x12\x10forkyard.sandbox\x1a\x0eapi/yard.proto\"\x99\x05\n" +
 	"\fCommandTable\x12:\n" +
 	"\bcommands\x18\x01 \x03(\v2\x1e.forkyard.sandbox.CommandStateR\bcommands\x12\x12\n" +
 	"\x04keys\x18\x02 \x03(\x06R\x04keys\x12\x1f\n" +
@@ -979,7 +1038,9 @@ const file_internal_sandbox_command_state_proto_rawDesc = "" +
 	"unreported\x18\xc8\x01 \x01(\v2\x1c.forkyard.sandbox.UnreportedR\n" +
 	"unreported\x12\x15\n" +
 	"\x05calls\x18\xe6\x01 \x01(\x04R\x05calls\x12L\n" +
-	"\x10ended_containers\x18\xfa\x01 \x03(\v2 .forkyard.sandbox.EndedContainerR\x0fendedContainers\"\x9b\x01\n" +
+	"\x10ended_containers\x18\xfa\x01 \x03(\v2 .forkyard.sandbox.EndedContainerR\x0fendedContainers\x12>\n" +
+	"\vfork_resets\x18\x84\x02 \x01(\x0e2\x1c.forkyard.sandbox.ForkResetsR\n" +
+	"forkResets\"\x9b\x01\n" +
 	"\x0eEndedContainer\x124\n" +
 	"\x06status\x18\x01 \x01(\v2\x1c.forkyard.v1.ContainerStatusR\x06status\x12\x16\n" +
 	"\x06ending\x18\x02 \x01(\bR\x06ending\x12\x17\n" +
@@ -1051,7 +1112,12 @@ const file_internal_sandbox_command_state_proto_rawDesc = "" +
 	"\x04Mark\x12\x18\n" +
 	"\asession\x18\x01 \x01(\rR\asession\x12\x19\n" +
 	"\bsince_ns\x18\x02 \x01(\x03R\asinceNs\x12\x16\n" +
-	"\x06reason\x18\x03 \x01(\tR\x06reasonJ\x04\b\x04\x10\x05B7Z5github.com/forkyard/forkyard/internal/sandbox/commandb\x06proto3"
+	"\x06reason\x18\x03 \x01(\tR\x06reasonJ\x04\b\x04\x10\x05*N\n" +
+	"\n" +
+	"ForkResets\x12\x14\n" +
+	"\x10FORK_RESETS_NONE\x10\x00\x12\x15\n" +
+	"\x11FORK_RESETS_UNMET\x10\x01\x12\x13\n" +
+	"\x0fFORK_RESETS_MET\x10\x02B7Z5github.com/forkyard/forkyard/internal/sandbox/commandb\x06proto3"
 
 var (
 	file_internal_sandbox_command_state_proto_rawDescOnce sync.Once
@@ -1065,47 +1131,50 @@ func file_internal_sandbox_command_state_proto_rawDescGZIP() []byte {
 	return file_internal_sandbox_command_state_proto_rawDescData
 }
 
+var file_internal_sandbox_command_state_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
 var file_internal_sandbox_command_state_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_internal_sandbox_command_state_proto_goTypes = []any{
-	(*CommandTable)(nil),        // 0: forkyard.sandbox.CommandTable
-	(*EndedContainer)(nil),      // 1: forkyard.sandbox.EndedContainer
-	(*Unreported)(nil),          // 2: forkyard.sandbox.Unreported
-	(*Bound)(nil),               // 3: forkyard.sandbox.Bound
-	(*CommandState)(nil),        // 4: forkyard.sandbox.CommandState
-	(*Ending)(nil),              // 5: forkyard.sandbox.Ending
-	(*OutputState)(nil),         // 6: forkyard.sandbox.OutputState
-	(*InputState)(nil),          // 7: forkyard.sandbox.InputState
-	(*Mark)(nil),                // 8: forkyard.sandbox.Mark
-	(*api.ContainerStatus)(nil), // 9: forkyard.v1.ContainerStatus
-	(*api.CommandInfo)(nil),     // 10: forkyard.v1.CommandInfo
-	(*api.Exit)(nil),            // 11: forkyard.v1.Exit
-	(*api.Failure)(nil),         // 12: forkyard.v1.Failure
-	(*api.Stalled)(nil),         // 13: forkyard.v1.Stalled
-	(*api.LogEntry)(nil),        // 14: forkyard.v1.LogEntry
-	(*api.Keep)(nil),            // 15: forkyard.v1.Keep
+	(ForkResets)(0),             // 0: forkyard.sandbox.ForkResets
+	(*CommandTable)(nil),        // 1: forkyard.sandbox.CommandTable
+	(*EndedContainer)(nil),      // 2: forkyard.sandbox.EndedContainer
+	(*Unreported)(nil),          // 3: forkyard.sandbox.Unreported
+	(*Bound)(nil),               // 4: forkyard.sandbox.Bound
+	(*CommandState)(nil),        // 5: forkyard.sandbox.CommandState
+	(*Ending)(nil),              // 6: forkyard.sandbox.Ending
+	(*OutputState)(nil),         // 7: forkyard.sandbox.OutputState
+	(*InputState)(nil),          // 8: forkyard.sandbox.InputState
+	(*Mark)(nil),                // 9: forkyard.sandbox.Mark
+	(*api.ContainerStatus)(nil), // 10: forkyard.v1.ContainerStatus
+	(*api.CommandInfo)(nil),     // 11: forkyard.v1.CommandInfo
+	(*api.Exit)(nil),            // 12: forkyard.v1.Exit
+	(*api.Failure)(nil),         // 13: forkyard.v1.Failure
+	(*api.Stalled)(nil),         // 14: forkyard.v1.Stalled
+	(*api.LogEntry)(nil),        // 15: forkyard.v1.LogEntry
+	(*api.Keep)(nil),            // 16: forkyard.v1.Keep
 }
 var file_internal_sandbox_command_state_proto_depIdxs = []int32{
-	4,  // 0: forkyard.sandbox.CommandTable.commands:type_name -> forkyard.sandbox.CommandState
-	8,  // 1: forkyard.sandbox.CommandTable.marks:type_name -> forkyard.sandbox.Mark
-	2,  // 2: forkyard.sandbox.CommandTable.unreported:type_name -> forkyard.sandbox.Unreported
-	1,  // 3: forkyard.sandbox.CommandTable.ended_containers:type_name -> forkyard.sandbox.EndedContainer
-	9,  // 4: forkyard.sandbox.EndedContainer.status:type_name -> forkyard.v1.ContainerStatus
-	10, // 5: forkyard.sandbox.CommandState.info:type_name -> forkyard.v1.CommandInfo
-	6,  // 6: forkyard.sandbox.CommandState.stdout:type_name -> forkyard.sandbox.OutputState
-	6,  // 7: forkyard.sandbox.CommandState.stderr:type_name -> forkyard.sandbox.OutputState
-	7,  // 8: forkyard.sandbox.CommandState.stdin:type_name -> forkyard.sandbox.InputState
-	11, // 9: forkyard.sandbox.CommandState.exit:type_name -> forkyard.v1.Exit
-	12, // 10: forkyard.sandbox.CommandState.failure:type_name -> forkyard.v1.Failure
-	13, // 11: forkyard.sandbox.CommandState.stalled:type_name -> forkyard.v1.Stalled
-	5,  // 12: forkyard.sandbox.CommandState.ending:type_name -> forkyard.sandbox.Ending
-	14, // 13: forkyard.sandbox.CommandState.entry:type_name -> forkyard.v1.LogEntry
-	15, // 14: forkyard.sandbox.CommandState.keep:type_name -> forkyard.v1.Keep
-	3,  // 15: forkyard.sandbox.CommandState.bound:type_name -> forkyard.sandbox.Bound
-	16, // [16:16] is the sub-list for method output_type
-	16, // [16:16] is the sub-list for method input_type
-	16, // [16:16] is the sub-list for extension type_name
-	16, // [16:16] is the sub-list for extension extendee
-	0,  // [0:16] is the sub-list for field type_name
+	5,  // 0: forkyard.sandbox.CommandTable.commands:type_name -> forkyard.sandbox.CommandState
+	9,  // 1: forkyard.sandbox.CommandTable.marks:type_name -> forkyard.sandbox.Mark
+	3,  // 2: forkyard.sandbox.CommandTable.unreported:type_name -> forkyard.sandbox.Unreported
+	2,  // 3: forkyard.sandbox.CommandTable.ended_containers:type_name -> forkyard.sandbox.EndedContainer
+	0,  // 4: forkyard.sandbox.CommandTable.fork_resets:type_name -> forkyard.sandbox.ForkResets
+	10, // 5: forkyard.sandbox.EndedContainer.status:type_name -> forkyard.v1.ContainerStatus
+	11, // 6: forkyard.sandbox.CommandState.info:type_name -> forkyard.v1.CommandInfo
+	7,  // 7: forkyard.sandbox.CommandState.stdout:type_name -> forkyard.sandbox.OutputState
+	7,  // 8: forkyard.sandbox.CommandState.stderr:type_name -> forkyard.sandbox.OutputState
+	8,  // 9: forkyard.sandbox.CommandState.stdin:type_name -> forkyard.sandbox.InputState
+	12, // 10: forkyard.sandbox.CommandState.exit:type_name -> forkyard.v1.Exit
+	13, // 11: forkyard.sandbox.CommandState.failure:type_name -> forkyard.v1.Failure
+	14, // 12: forkyard.sandbox.CommandState.stalled:type_name -> forkyard.v1.Stalled
+	6,  // 13: forkyard.sandbox.CommandState.ending:type_name -> forkyard.sandbox.Ending
+	15, // 14: forkyard.sandbox.CommandState.entry:type_name -> forkyard.v1.LogEntry
+	16, // 15: forkyard.sandbox.CommandState.keep:type_name -> forkyard.v1.Keep
+	4,  // 16: forkyard.sandbox.CommandState.bound:type_name -> forkyard.sandbox.Bound
+	17, // [17:17] is the sub-list for method output_type
+	17, // [17:17] is the sub-list for method input_type
+	17, // [17:17] is the sub-list for extension type_name
+	17, // [17:17] is the sub-list for extension extendee
+	0,  // [0:17] is the sub-list for field type_name
 }
 
 func init() { file_internal_sandbox_command_state_proto_init() }
@@ -1118,13 +1187,14 @@ func file_internal_sandbox_command_state_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_sandbox_command_state_proto_rawDesc), len(file_internal_sandbox_command_state_proto_rawDesc)),
-			NumEnums:      0,
+			NumEnums:      1,
 			NumMessages:   9,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
 		GoTypes:           file_internal_sandbox_command_state_proto_goTypes,
 		DependencyIndexes: file_internal_sandbox_command_state_proto_depIdxs,
+		EnumInfos:         file_internal_sandbox_command_state_proto_enumTypes,
 		MessageInfos:      file_internal_sandbox_command_state_proto_msgTypes,
 	}.Build()
 	File_internal_sandbox_command_state_proto = out.File

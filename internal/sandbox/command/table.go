@@ -36,6 +36,7 @@ type Table struct {
 	Numbers    Numbers
 	Containers Containers
 	Tally      Tally
+	Resets     Resets
 	host       *Host
 	late       lateWork
 	// resent is the last time that requests to services have lost. mu guards it.
@@ -178,6 +179,7 @@ func (h *Host) NewTable(cfg Config, saved *CommandTable, child bool) *Table {
 	t.earlier = saved.GetUnreported().losses()
 	t.Containers.table, t.Containers.ended = t, saved.GetEndedContainers()
 	t.Numbers.restore(saved, t.ID)
+	t.Resets.restore(saved, child)
 	t.turns = make(chan struct{}, pipeTurns)
 	t.log = commandLog{encoded: saved.GetLog(), dropped: saved.GetLogDropped()}
 	if t.agedAt = t.now(); !child && saved != nil {

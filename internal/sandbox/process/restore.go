@@ -36,6 +36,8 @@ type RestoreOptions struct {
 	Overran func(by time.Duration)
 	// OpenMark, as the sixth argument of an open, spares it the round trip to ServeCopyUp.
 	OpenMark uint64
+	// ResetOutside is as in fds.Restorer.
+	ResetOutside func(socket int) error
 	// Spare, if set, is a mount of an empty disk with the sandbox's ids, and with room for Image.Room.Inherited.
 	Spare *os.File
 	// StatDir is where package procstat is mounted. Without it, start times and CPU times begin again.
@@ -281,6 +283,7 @@ func (all restorers) beginFiles() (files fds.Restorers, err error) {
 	for _, r := range all {
 		r.files = fds.NewRestorer(r.ctx, r.state.Files, r.blobs[:r.state.FileBlobs], r.options.Reader, r.sandbox.init)
 		r.files.OpenMark, r.files.Spare, r.files.Site = r.options.OpenMark, r.passed[spareKey], r.sandbox.site
+		r.files.ResetOutside = r.options.ResetOutside
 		files = append(files, r.files)
 	}
 	return files, files.Begin(all.taskForFiles)

@@ -30,6 +30,8 @@ type Restorer struct {
 	// Spare, unless zero, is init's descriptor of an empty disk. The unlinked files that were inherited go there.
 	Spare int
 	Site  Site
+	// ResetOutside, if set, is lent each socket that was connected to the outside, and whose program has yet to find it reset.
+	ResetOutside func(socket int) error
 
 	containers Restorers
 	ctx        context.Context

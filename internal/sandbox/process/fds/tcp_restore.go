@@ -163,6 +163,12 @@ func (r *Restorer) reconnect(slot int, s *TCPSocket) {
 	}
 	r.borrow(slot, func(fd int) error {
 		way := route{parseAddress(s.Local), parseAddress(s.Remote)}
+		wasOutside := r.hostOf(way.remote.Addr()) == nil || standIns.Contains(way.local.Addr())
+		if wasOutside && s.Phase == TCPSocket_RESET && r.ResetOutside != nil {
+			if err := r.ResetOutside(fd); err != nil {
+				return err
+			}
+		}
 		if !r.Site.isOwn(way.local.Addr()) || r.hostOf(way.remote.Addr()) == nil || way.local.Port() == 0 {
 			way = standInRoute(way, slot)
 		}
@@ -216,6 +222,9 @@ func (r *Restorer) claim(way route) bool {
 	first.routes[r.endOf(way)], first.routes[r.endOf(way.reverse())] = true, true
 	return free
 }
+
+// standIns has the local addresses that standInRoute gives.
+var standIns = netip.MustParsePrefix("127.128.0.0/9")
 
 // standInRoute replaces addresses that this jail may not have with loopback ones that nothing else uses.
 func standInRoute(old route, n int) route {

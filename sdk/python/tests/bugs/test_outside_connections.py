@@ -1,6 +1,5 @@
 """A fork resets the connections that programs have made to the outside, so no trial or retry starts from one."""
 
-import contextlib
 import os
 import subprocess
 import sys
@@ -92,13 +91,28 @@ def test_a_snapshot_names_its_outside_connections_and_is_still_graded(yard):
     assert taken.grade("exit 3").exit_code == 3
 
 
-@pytest.mark.known
-@pytest.mark.bug("CON-1", "a right solution was scored")
 def test_a_grade_that_needs_an_outside_connection_is_not_a_failure(yard):
+    """CON-1."""
     box = yard.create("base", network=True)
     box.exec(START)
-    with contextlib.suppress(Interrupted):
-        assert box.snapshot().grade(ASK).exit_code == 0, "a right solution was scored as wrong"
+    taken = box.snapshot()
+    with pytest.raises(Interrupted, match="connection to the outside"):
+        taken.grade(ASK, max_lost=600)
+    assert box.exec(ASK, max_lost=600).exit_code == 0
+
+    for move in "park", "pause":
+        idle, needing, met, told = taken.fork(4)
+        needs = met.start(ASK)
+        while met.commands():
+            time.sleep(0.02)
+        assert told.exec(ASK).exit_code == 1
+        for fork in idle, needing, met, told:
+            getattr(fork, move)()
+        assert [fork.exec("exit 3", max_lost=600).exit_code for fork in (idle, told)] == [3, 3]
+        for fork, command in (needing, ASK), (met, "true"):
+            with pytest.raises(Interrupted, match="connection to the outside"):
+                fork.exec(command, max_lost=600)
+        assert needs.wait().exit_code == 1
 
 
 @pytest.mark.parametrize("timeout", [4, 2.4])
