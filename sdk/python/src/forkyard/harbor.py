@@ -26,6 +26,7 @@ from ._container import IDLE, KILLED, Container, NotReady, Trial, Unsupported, i
 from ._health import Healthcheck
 from .errors import CommandTimeout, ForkyardError, Invalid, LimitExceeded, NotFound
 from .sandbox import AsyncSandbox, Egress
+from .types import Result
 
 _MAIN = "main"
 #: The faults that trials have met, by their ids. A separate verifier must not score what such a trial has left.
@@ -35,6 +36,9 @@ _faults: dict[object, ForkyardError] = {}
 _AGENT_PHASES = frozenset({"_prepare", "_prepare_step", "_run_agent_phase", "teardown"})
 #: Harbor's own commands before the tests. They have no timer and give no reward, so they need no bound.
 _HOUSEKEEPING = re.compile(r"rm -f -- /logs/verifier/reward\.txt /logs/verifier/reward\.json|chmod \+x [\w./-]+")
+_REWARDS = "/logs/verifier/reward.txt", "/logs/verifier/reward.json"
+#: This is in the error of a command that cannot start at the limit on processes, and that in the hint of one that could.
+_NO_PROCESS, _REFUSED_FORK = "as many processes as it may", "processes and threads"
 
 
 class RuntimeRequestError(RuntimeError):
@@ -63,6 +67,8 @@ class ForkyardEnvironment(BaseEnvironment):
     _trial: Trial | None = None
     _timeout_noted = False
     _is_verifying = False
+    #: Whether a command of the present verifier, or of an earlier one, has met the trial's own limit on processes.
+    _verifier_is_at_limit = _was_at_limit = False
 
     @staticmethod
     def type() -> str:
@@ -273,6 +279,7 @@ class ForkyardEnvironment(BaseEnvironment):
         timeout_sec: int | None,
         user: str | int | None,
     ) -> ExecResult:
+        grading = self._is_grading(command)
         try:
             with self._translating():
                 result = await self._started.exec(
@@ -281,11 +288,10 @@ class ForkyardEnvironment(BaseEnvironment):
                     env=env,
                     timeout=timeout_sec or None,
                     user=None if user is None else str(user),
-                    grading=self._is_grading(command),
+                    grading=grading,
                     container=service,
                 )
-                if result.exit_code == KILLED and _HOUSEKEEPING.fullmatch(command):
-                    raise self._cannot_verify(result.stderr.strip())
+                result = await self._review_limit(command, result, grading)
         except CommandTimeout as error:
             raise RuntimeError(f"Command timed out after {timeout_sec} seconds") from error
         if callback := self._output_callback():
@@ -294,6 +300,38 @@ class ForkyardEnvironment(BaseEnvironment):
             if result.stderr:
                 await callback(result.stderr, "stderr")
         return ExecResult(stdout=result.stdout, stderr=result.stderr, return_code=result.exit_code)
+
+    async def _review_limit(self, command: str, result: Result, grading: bool) -> Result:
+        """Gives a reward of 0 if the agent's programs leave the verifier too few processes to write one."""
+        has_no_process = result.exit_code == KILLED and _NO_PROCESS in result.stderr
+        is_housekeeping = _HOUSEKEEPING.fullmatch(command)
+        if is_housekeeping and has_no_process:
+            self._verifier_is_at_limit = True
+            if command.startswith("rm"):
+                await self._remove_rewards()
+            return Result(0, b"", b"")
+        # A later step that cannot be set up would be left out of the mean.
+        is_next_step = self._was_at_limit and has_no_process and "_prepare_step" in _callers_in("harbor.trial.")
+        if is_next_step or (is_housekeeping and result.exit_code == KILLED):
+            raise self._cannot_verify(result.stderr.strip())
+        if grading and (self._verifier_is_at_limit or has_no_process or _REFUSED_FORK in result.hint):
+            self._verifier_is_at_limit, self._was_at_limit = False, True
+            await self._default_to_zero()
+        return result
+
+    async def _remove_rewards(self) -> None:
+        async with self._started.guarded() as box:
+            for path in _REWARDS:
+                with contextlib.suppress(NotFound):
+                    await box.remove(path)
+
+    async def _default_to_zero(self) -> None:
+        async with self._started.guarded() as box:
+            for path in _REWARDS:
+                with contextlib.suppress(NotFound):
+                    if (await box.stat(path)).size:
+                        return
+            await box.write(_REWARDS[0], "0")
 
     async def upload_file(self, source_path: Path | str, target_path: str) -> None:
         async with self._sandbox() as box:

@@ -13,11 +13,10 @@ while True:
         print(file=full)
         time.sleep(0.01)' >/dev/null 2>&1 &
 until [ -s /full ]; do :; done"""
-OPEN = [pytest.mark.known, pytest.mark.bug("CON-7", "the verifier cannot start")]
 
 
 @pytest.mark.parametrize(
-    "solution", [pytest.param("cat /dev/zero >/big", id="disk"), pytest.param(THREADS, id="processes", marks=OPEN)]
+    "solution", [pytest.param("cat /dev/zero >/big", id="disk"), pytest.param(THREADS, id="processes")]
 )
 def test_a_trial_at_its_own_limit_is_scored(tmp_path, solution):
     config = "[environment]\nmemory_mb = 1024\nstorage_mb = 200\n"
