@@ -58,8 +58,9 @@ func treeCommand() *cobra.Command {
 func buildTree(snapshots []*api.Snapshot, sandboxes []*api.Sandbox) (roots []*node, byID map[string]*node) {
 	roots, byID = []*node{}, map[string]*node{}
 	images := map[string]*node{}
-	var attach func(n *node, parent, image string)
-	attach = func(n *node, parent, image string) {
+	// An absent parent lies under earlier, which is the last snapshot that was taken of the same sandbox, if there is one.
+	var attach func(n *node, parent, earlier, image string)
+	attach = func(n *node, parent, earlier, image string) {
 		above := byID[parent]
 		if parent == "" {
 			if images[image] == nil {
@@ -70,7 +71,7 @@ func buildTree(snapshots []*api.Snapshot, sandboxes []*api.Sandbox) (roots []*no
 		} else if above == nil {
 			above = &node{ID: parent, Kind: "absent", about: "a snapshot that was temporary, is deleted or lacks the label", created: n.created}
 			byID[parent] = above
-			attach(above, "", image)
+			attach(above, earlier, "", image)
 		}
 		above.Children = append(above.Children, n)
 	}
@@ -78,12 +79,17 @@ func buildTree(snapshots []*api.Snapshot, sandboxes []*api.Sandbox) (roots []*no
 		about := fmt.Sprintf("snapshot of %s, +%s, %s  %s", x.Sandbox, size(x.NewBytes), ago(x.Created), pairs(x.Labels))
 		byID[x.Id] = &node{ID: x.Id, Kind: "snapshot", about: about, created: x.Created.AsTime()}
 	}
+	latest := map[string]string{}
+	slices.SortStableFunc(snapshots, func(a, b *api.Snapshot) int { return a.Created.AsTime().Compare(b.Created.AsTime()) })
 	for _, x := range snapshots {
-		attach(byID[x.Id], x.Parent, x.Spec.GetImage())
+		attach(byID[x.Id], x.Parent, latest[x.Sandbox], x.Spec.GetImage())
+		if x.Sandbox != "" {
+			latest[x.Sandbox] = x.Id
+		}
 	}
 	for _, x := range sandboxes {
 		about := strings.TrimSuffix(state(x)+" on "+x.Host, " on ") + "  " + pairs(x.Labels)
-		attach(&node{ID: x.Id, Kind: "sandbox", about: about, created: x.Created.AsTime()}, x.Parent, x.Spec.GetImage())
+		attach(&node{ID: x.Id, Kind: "sandbox", about: about, created: x.Created.AsTime()}, x.Parent, "", x.Spec.GetImage())
 	}
 	return roots, byID
 }

@@ -83,10 +83,8 @@ func TestConsolesTerminalKeepsItsForkAndItsCommand(t *testing.T) {
 	}
 }
 
+// WEB-1
 func TestConsoleKeepsALineageWhoseMiddleIsDeleted(t *testing.T) {
-	if knownbug.Shows(t, "WEB-1", `is shown as a root`) {
-		return
-	}
 	page, _, box := signedIn(t, nil)
 	var chain []*client.Snapshot
 	for range 3 {

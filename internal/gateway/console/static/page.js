@@ -87,9 +87,15 @@ function showRuns(runs) {
 function showTree({ snapshots = [] }) {
   const known = new Set(snapshots.map((s) => s.id));
   const inOrder = snapshots.toSorted((a, b) => Date.parse(a.created) - Date.parse(b.created));
-  const children = Map.groupBy(inOrder, (s) => (known.has(s.parent) ? s.parent : ""));
+  // One whose parent is gone lies, with a dotted line, under the last that was taken of its sandbox before it.
+  const latest = new Map();
+  const children = Map.groupBy(inOrder, (s) => {
+    const earlier = s.parent && s.sandbox && latest.get(s.sandbox);
+    latest.set(s.sandbox, s.id);
+    return known.has(s.parent) ? s.parent : earlier || "";
+  });
   const rows = (parent, depth) => (children.get(parent) ?? []).flatMap((s) => [
-    [make("code", {}, "  ".repeat(Math.min(depth, 12)) + (depth ? "└ " : "") + s.id), moment(s.created),
+    [make("code", {}, "  ".repeat(Math.min(depth, 12)) + (depth ? (s.parent === parent ? "└ " : "┊ ") : "") + s.id), moment(s.created),
       s.logicalBytes ? bytes(s.logicalBytes) : "", bytes(s.newBytes), button("open a fork", () => openFork(s), { value: s.id })],
     ...rows(s.id, depth + 1),
   ]);
