@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"slices"
 	"sync"
 	"time"
 
@@ -174,11 +175,14 @@ func (r *recovery) catchUp(ctx context.Context, old *Sandbox, how Recovery) erro
 	}
 	switch {
 	case !how.Replay:
+		r.heir.replays = old.replays
 		return nil
 	case r.lost.obstacle != "":
 		return diverged("the sandbox cannot be replayed: %s", r.lost.obstacle)
 	}
-	return replay(ctx, r.heir, &r.lost, how.Queue)
+	err := replay(ctx, r.heir, &r.lost, how.Queue)
+	r.heir.replays = slices.Concat(old.replays, r.heir.replays) // only now, as the lost calls have had theirs
+	return err
 }
 
 func (r *recovery) compare(ctx context.Context, old *Sandbox) error {

@@ -91,6 +91,7 @@ func replay(ctx context.Context, heir *Sandbox, lost *losses, queue time.Duratio
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	var last time.Time // when a call was last made, or a command seen to end
+	var times replayTimes
 	commands, seen := map[string]*replayed{}, lost.seen
 	command := func(id string) *replayed {
 		if commands[id] == nil {
@@ -139,7 +140,8 @@ func replay(ctx context.Context, heir *Sandbox, lost *losses, queue time.Duratio
 		if err := awaitJobs(ctx, heir, last, min(call.gap, max(queue, defaultQueue))); err != nil {
 			return err
 		}
-		last = time.Now()
+		times = times.with(call.start)
+		last, heir.replays = time.Now(), []replayTimes{times}
 		var err error
 		if req, ok := call.req.(*api.ExecRequest); !ok {
 			err = heir.resend(ctx, &call)
@@ -160,7 +162,11 @@ func replay(ctx context.Context, heir *Sandbox, lost *losses, queue time.Duratio
 		return err
 	}
 	keepApart(last, lost.idle)
-	return awaitJobs(ctx, heir, last, min(cmp.Or(lost.lastGap, lost.idle), max(queue, defaultQueue)))
+	err := awaitJobs(ctx, heir, last, min(cmp.Or(lost.lastGap, lost.idle), max(queue, defaultQueue)))
+	if len(times) > 0 {
+		heir.replays = []replayTimes{times.with(time.Now())}
+	}
+	return err
 }
 
 // awaitJobs repeats the rest of a caller's wait since last for as long as a program has work in it, as the caller may have waited for that.

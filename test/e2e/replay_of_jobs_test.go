@@ -1,7 +1,9 @@
 package e2e
 
 import (
+	"archive/tar"
 	"context"
+	"strings"
 	"testing"
 	"time"
 
@@ -25,6 +27,29 @@ func TestAReplayKeepsCallsAndJobsInOrder(t *testing.T) {
 		check(t, err)
 		if text := must(heir.Read(t.Context(), "/log"))(t); string(text) != "ab" {
 			t.Errorf("its log is %q", text)
+		}
+	})
+
+	t.Run("KeepsAnUploadNewerThanWhatWasBuiltBeforeIt", func(t *testing.T) {
+		box, data := create(t), strings.Repeat("0123456789", 300_000)
+		sh(t, box, "touch /built")
+		changed := time.Now()
+		upload := func(path string) {
+			check(t, box.WriteArchive(t.Context(), client.Place{Path: path}, func(add client.AddFunc) error {
+				return add(&tar.Header{Name: ".", Typeflag: tar.TypeReg, Mode: 0o644, Size: int64(len(data)), ModTime: changed}, strings.NewReader(data))
+			}))
+		}
+		upload("/before")
+		for range 2 {
+			heir, _, err := box.Recover(t.Context(), client.Recovery{Replay: true})
+			check(t, err)
+			box = heir
+		}
+		upload("/after")
+		for _, path := range []string{"/before", "/after"} {
+			if sh(t, box, "find "+path+" -newer /built") == "" || string(must(box.Read(t.Context(), path))(t)) != data {
+				t.Errorf("%s is older than what was built, or has other bytes", path)
+			}
 		}
 	})
 

@@ -1,6 +1,7 @@
 """A replay keeps a caller's calls and its background jobs in their order."""
 
 import asyncio
+import os
 
 import pytest
 
@@ -46,3 +47,21 @@ async def test_a_replay_does_not_wait_for_an_answer_from_before_the_save(box, sa
     # Only another's save takes the replay its `queue`.
     heir = await asyncio.wait_for(box.recover(replay=True, queue=5 if save == "another client's" else 600), 120)
     assert await heir.read("/later") == b"kept"
+
+
+@pytest.mark.parametrize("uploaded", ["before the loss", "after the recovery"])
+async def test_a_replay_keeps_an_upload_newer_than_what_was_built_before_it(box, uploaded, tmp_path):
+    large = os.fsdecode(b"large\xff")
+    (tmp_path / "old").touch()
+    os.utime(tmp_path / "old", (5, 5))
+    await box.exec("touch /built")
+    await asyncio.sleep(0.1)
+    (tmp_path / large).write_bytes(data := os.urandom(3 << 20))
+    if uploaded == "before the loss":
+        await box.upload(tmp_path, "/source")
+    for _ in range(2):
+        box = await box.recover(replay=True)
+    if uploaded == "after the recovery":
+        await box.upload(tmp_path, "/source")
+    assert (await box.exec("[ /source/large* -nt /built ] && stat -c %Y /source/old")).stdout == "5\n"
+    assert await box.read(f"/source/{large}") == data

@@ -12,6 +12,7 @@ from typing import TYPE_CHECKING, Any
 
 from ._checksum import Checksum, checksum
 from ._endings import Lasting
+from ._file_times import Replayed
 from ._follower import STREAMS
 from ._history import EXEC, READ, READ_ERRORS, Call, Ending, Losses, Progress, Read, SavedState, now
 from ._transport import new_key, warn
@@ -76,6 +77,8 @@ class Recovery:
         #: Whether the fork that makes one is under way, or has ended undecided.
         self.may_have_heir = False
         self.has_forwarded = False
+        #: The replays that have led to this sandbox, the oldest first.
+        self.replays: list[Replayed] = []
         self._key = ""
         # The heir's Saved, and what that state lacks, once an heir has answered.
         self._saved: Message = {}
@@ -134,6 +137,7 @@ class Recovery:
                     raise Diverged(f"sandbox {old.id} cannot be replayed: {losses.obstacle}")
                 if replay:
                     await _Replay(heir, queue).run(losses, idle)
+                heir._recovery.replays[:0] = self.replays  # only now, as the lost calls have had theirs
                 return heir
             except Diverged:
                 raise
@@ -215,6 +219,8 @@ class _Replay:
         """`idle` is the gap between the last call and the recovery."""
         seen, last = deque(losses.seen), 0.0
         self._maybe_saved = _earlier_answers(losses)
+        times: Replayed = []
+        self._heir._recovery.replays = [times] if losses.replay else []
         try:
             for call in (*losses.replay, None):
                 while seen and (not call or seen[0].at < call.began):
@@ -223,6 +229,7 @@ class _Replay:
                 # Python's bytecode goes by whole seconds, so files must not get closer times than they had.
                 await _sleep_until(last + min(call.gap if call else idle, _NEXT_SECOND))
                 await self._await_jobs(last, call.gap if call else losses.last_gap or idle)
+                times.append((call.wall_ns if call else time.time_ns(), time.time_ns()))
                 if call:
                     await self._make(call)
                     last = time.monotonic()
