@@ -40,6 +40,7 @@ from .errors import (
     AlreadyExists,
     CommandTimeout,
     ForkyardError,
+    Interrupted,
     Invalid,
     LimitExceeded,
     NotFound,
@@ -258,9 +259,14 @@ class Trial:
                 return None if found.outside_connections else found.id
         await self._prepare(image, prepare)
         snapshot = await self.box.snapshot(labels={**label, _LABEL_SOURCE: self.box.id}, ttl=LIFE)
+        flaw = f"a fork would lose connections to {snapshot._outside}" if snapshot._outside else ""
+        try:
+            await self.box.stat("/")
+        except Interrupted as error:  # and so would every fork be
+            flaw = str(error)
         await self.box.destroy()
-        if snapshot._outside:
-            log.warning("each trial is prepared by itself, as a fork would lose connections to %s", snapshot._outside)
+        if flaw:
+            log.warning("each trial is prepared by itself, as %s", flaw)
             await snapshot.delete()
             return None
         return snapshot.id

@@ -240,7 +240,7 @@ class _Replay:
             await asyncio.gather(*tasks, return_exceptions=True)
 
     async def _await_jobs(self, last: float, gap: float) -> None:
-        """Repeats the rest of a wait for as long as a program has work in it, as the caller may have waited for that."""
+        """Repeats the rest of a wait while a program has work in it, as the caller may have waited for that."""
         left = last + min(gap, max(self._queue, QUEUE)) - time.monotonic()
         if last and left > 0:
             await self._heir._list_commands(await_jobs=left)
@@ -341,7 +341,7 @@ class _Replay:
 
 
 def _earlier_answers(losses: Losses) -> set[int]:
-    """Returns the moments of a poll's answers but its last, if no lost call came before it. A save may have followed."""
+    """Returns the moments of a poll's answers but its last, if no lost call came before it, as a save may follow."""
     until = losses.replay[0].began if losses.replay else now()
     reads = [read for read in losses.seen if isinstance(read, Read) and read.at < until]
     last = {(read.method, repr(read.request)): read.at for read in reads}

@@ -37,7 +37,10 @@ _AGENT_PHASES = frozenset({"_prepare", "_prepare_step", "_run_agent_phase", "tea
 #: Harbor's own commands before the tests. They have no timer and give no reward, so they need no bound.
 _HOUSEKEEPING = re.compile(r"rm -f -- /logs/verifier/reward\.txt /logs/verifier/reward\.json|chmod \+x [\w./-]+")
 _REWARDS = "/logs/verifier/reward.txt", "/logs/verifier/reward.json"
-#: This is in the error of a command that cannot start at the limit on processes, and that in the hint of one that could.
+_REMOVE_REWARDS = f"rm -f -- {' '.join(_REWARDS)}"
+#: Under Docker that directory is a mount, which an agent cannot remove.
+_REMAKE_LOGS = "[ -d /logs/verifier ] || { rm -f /logs/verifier; mkdir -p -m 777 /logs/verifier; }; "
+#: At the limit on processes, these are in the error of a command that cannot start, and in the hint of one that can.
 _NO_PROCESS, _REFUSED_FORK = "as many processes as it may", "processes and threads"
 
 
@@ -283,7 +286,7 @@ class ForkyardEnvironment(BaseEnvironment):
         try:
             with self._translating():
                 result = await self._started.exec(
-                    command,
+                    _REMAKE_LOGS + command if command == _REMOVE_REWARDS else command,
                     cwd=cwd,
                     env=env,
                     timeout=timeout_sec or None,
@@ -307,7 +310,7 @@ class ForkyardEnvironment(BaseEnvironment):
         is_housekeeping = _HOUSEKEEPING.fullmatch(command)
         if is_housekeeping and has_no_process:
             self._verifier_is_at_limit = True
-            if command.startswith("rm"):
+            if command == _REMOVE_REWARDS:
                 await self._remove_rewards()
             return Result(0, b"", b"")
         # A later step that cannot be set up would be left out of the mean.

@@ -398,7 +398,7 @@ class ForkyardBackend(RuntimeBackend):
             await box._call("Yard/Update", network={"open": "*" in rules, "allow": allow})
 
     async def snapshot(self, taken: Callable[[Snapshot], None] | None = None) -> Snapshot:
-        """Holds the relays to the model. In a fork one would send its old token, which is refused, and so end the harness."""
+        """Holds the relays to the model. In a fork one would send its old token, whose refusal ends the harness."""
         async with contextlib.AsyncExitStack() as releases:
             for relay in self._relays():
                 releases.push_async_callback(_release, relay)

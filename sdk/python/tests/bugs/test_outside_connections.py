@@ -8,7 +8,7 @@ import time
 import pytest
 from preemption import TIMED, preempting
 
-from forkyard import Interrupted
+from forkyard import AsyncSandbox, Interrupted
 from forkyard._container import IDLE, Container, Trial
 from forkyard._health import Healthcheck
 
@@ -120,3 +120,23 @@ def test_a_wait_for_a_harmed_job_is_no_timeout(yard, timeout):
     """CLI-1, and CL-13 for a timeout under 2.5 s."""
     assert os.environ["E2B_API_URL"].startswith("http://127.0.0.1:")
     subprocess.run([sys.executable, "-c", THROUGH_E2B, SERVER, *START], check=True, timeout=300)
+
+
+async def test_a_fault_before_a_tasks_snapshot_voids_no_trial(yard, monkeypatch):
+    snapshot = AsyncSandbox.snapshot
+
+    async def after_a_pause(box, **options):
+        monkeypatch.setattr(AsyncSandbox, "snapshot", snapshot)
+        await box.exec(START)
+        await box.pause()  # which resets that job's connection
+        return await snapshot(box, **options)
+
+    monkeypatch.setattr(AsyncSandbox, "snapshot", after_a_pause)
+    job = time.time()
+    for _ in range(2):
+        trial = Trial(Container(image="base", command=IDLE, network=True), {})
+        try:
+            await trial.start("harmed", job)
+            assert (await trial.exec("true")).exit_code == 0
+        finally:
+            await trial.stop()

@@ -24,3 +24,9 @@ def test_a_trial_at_its_own_limit_is_scored(tmp_path, solution):
     (task / "tests/fixture").write_text("x" * 300_000)
     (trial,) = harbor_run(task, tmp_path / "jobs", NATIVE, "-a", "oracle")
     assert trial.reward == 0, trial.error
+
+
+def test_a_trial_that_has_removed_the_logs_is_scored(tmp_path):
+    task = write_task(tmp_path / "task", solution="rm -rf /logs/*")
+    (trial,) = harbor_run(task, tmp_path / "jobs", NATIVE, "-a", "oracle")
+    assert trial.reward == 1, trial.error
