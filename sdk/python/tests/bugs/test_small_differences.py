@@ -181,3 +181,8 @@ def test_closing_a_terminal_ends_one_reader(yard, first, keys):
             box.exec("sleep 2")
             command.send(**step)
         expect("readers that ended", verdict(box.exec, "sleep 2; wc -l </ended"), "1")
+
+
+@pytest.mark.bug("UK-11", "readers that ended: 2")
+def test_closing_a_terminal_after_an_erased_line_ends_one_reader(yard):
+    test_closing_a_terminal_ends_one_reader(yard, "true", "y\x7f")
