@@ -3,8 +3,11 @@ package cli
 import (
 	"cmp"
 	"context"
+	"slices"
+	"time"
 
 	"github.com/spf13/cobra"
+	"google.golang.org/protobuf/types/known/durationpb"
 
 	"github.com/forkyard/forkyard/api"
 	"github.com/forkyard/forkyard/client"
@@ -107,6 +110,42 @@ func (s *session) checkNotReplaced(ctx context.Context, name string, box *api.Sa
 	return nil
 }
 
+// labelOrigin marks a snapshot that has what a sandbox started from. Its value is that sandbox's id.
+const labelOrigin = "forkyard.origin-of"
+
+// originOf returns the snapshot or the image that a subject came from. If that is gone, a sandbox has it until its first save.
+// Comparing the sandbox saves it, so it is then kept as a snapshot for an hour.
+func (s *session) originOf(ctx context.Context, of subject) (string, error) {
+	box, snap := of.sandbox, of.snapshot
+	origin := cmp.Or(box.GetParent(), snap.GetParent(), box.GetSpec().GetImage(), snap.GetSpec().GetImage())
+	gone := s.checkNotReplaced(ctx, origin, box, snap)
+	if gone == nil && box != nil && !s.isImage(ctx, origin) {
+		_, gone = s.Snapshot(origin).Get(ctx)
+	}
+	if box == nil || api.KindOf(gone) != api.NotFound && api.KindOf(gone) != api.Invalid {
+		return origin, gone
+	}
+	labels := map[string]string{labelOrigin: box.Id}
+	kept, err := s.ListSnapshots(ctx, labels)
+	if err != nil {
+		return "", err
+	}
+	if i := slices.IndexFunc(kept, func(k *api.Snapshot) bool { return k.Sandbox == box.Id }); i >= 0 {
+		return kept[i].Id, nil
+	}
+	gone = api.Errorf(api.NotFound, "%s came from %s, which has been deleted or made again since; name both sides", box.Id, origin)
+	if box.Saved.GetSnapshot() != origin {
+		return "", gone
+	}
+	taken, err := client.Call(ctx, s.Client, s.Yard.TakeSnapshot, &api.TakeSnapshotRequest{
+		Target: s.Sandbox(box.Id).Target(), Labels: labels, Ttl: durationpb.New(time.Hour), LastSaved: true,
+	})
+	if err == nil && taken.Digest != box.Saved.Digest { // it has just been saved
+		return "", cmp.Or(s.Snapshot(taken.Id).Delete(ctx), gone)
+	}
+	return taken.GetId(), err
+}
+
 func diffCommand() *cobra.Command {
 	return define(&cobra.Command{
 		Use: "diff [A] B", Short: "List the files that differ between two snapshots or sandboxes",
@@ -119,8 +158,8 @@ func diffCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			origin := cmp.Or(found.sandbox.GetParent(), found.snapshot.GetParent(), found.sandbox.GetSpec().GetImage(), found.snapshot.GetSpec().GetImage())
-			if err := s.checkNotReplaced(ctx, origin, found.sandbox, found.snapshot); err != nil {
+			origin, err := s.originOf(ctx, found)
+			if err != nil {
 				return err
 			}
 			ids = []string{origin, ids[0]}

@@ -10,10 +10,18 @@ from .rig import expect
 pytestmark = pytest.mark.known
 
 
-@pytest.mark.bug("CX-16", "there is no sandbox or snapshot")
-def test_diff_works_for_a_fork_of_a_sandbox(cluster):
-    child = cluster.cli("fork", cluster.start().create("base").id).stdout.strip()
-    expect("diff", cluster.cli("diff", child).stderr, "")
+@pytest.mark.parametrize("saved", [False, pytest.param(True, marks=pytest.mark.bug("CX-16", "name both sides"))])
+def test_diff_works_for_a_fork_of_a_sandbox(cluster, saved):
+    parent = cluster.start().create("base")
+    parent.write("/inherited", "")
+    child = cluster.yard.sandbox(cluster.cli("fork", parent.id).stdout.strip())
+    if saved:
+        child.pause()
+    for path in "/first", "/second":
+        child.write(path, "")
+        changes = cluster.cli("diff", child.id)
+        expect("diff", changes.stderr, "")
+        assert path in changes.stdout and "/first" in changes.stdout and "/inherited" not in changes.stdout
 
 
 def test_files_takes_the_beginning_of_an_id(cluster):

@@ -73,10 +73,15 @@ def test_a_filter_that_idles_is_waited_for(yard):
     expect("the filter's output", repr(result.stdout), "'written'")
 
 
-@pytest.mark.bug("UK-7", "has been made again since")
-def test_diff_outlasts_a_new_image_of_the_same_name(cluster):
+@pytest.mark.parametrize("saved", [False, pytest.param(True, marks=pytest.mark.bug("UK-7", "made again since"))])
+def test_diff_outlasts_a_new_image_of_the_same_name(cluster, saved):
     yard = cluster.start()
     yard.build_image("task", dockerfile="FROM base\nRUN touch /first")
     box = yard.create("task")
     yard.build_image("task", dockerfile="FROM base\nRUN touch /second")
-    expect("diff", cluster.cli("diff", box.id).stderr, "")
+    box.write("/own", "")
+    if saved:
+        box.pause()
+    changes = cluster.cli("diff", box.id)
+    expect("diff", changes.stderr, "")
+    assert "/own" in changes.stdout and "/first" not in changes.stdout and "/second" not in changes.stdout
