@@ -52,8 +52,15 @@ The tests of verifiers, of the refusals and of plain E2B clients stay.
 ## Timeouts under 2.5 s
 They were not guarded, as a healthy host may need longer than that to answer. Now the record is read at half time, and only a hold is an excuse.
 
+A fault that the host has already reported is one too. Its silence is not.
+
+## A call's `request_timeout`
+The Python SDK sends that limit with its calls on processes and directories. The gateway ends such a call as interrupted when a quarter of the limit is left, or 1.5 s if that is less.
+`test_e2b_does_not_call_a_long_hold_a_timeout` shows it.
+
 ## What is left
-With no framework, the SDK raises `TimeoutException` when its gateway is killed or hangs, or its `request_timeout` passes. No server can speak then.
+With no framework, the SDK raises `TimeoutException` when its gateway is killed or hangs. No server can speak then. Nor can one speak before a limit that it was not sent.
+Ending every call after 55 s would break those who have raised that limit to wait through a hold.
 
 ## Sizes and egress
 - slime sends `md` unless told otherwise, so refusing every size until the operator defines one would have stopped it. There are four defaults. A key such as `batch/size` counts only beside `batch/image`.

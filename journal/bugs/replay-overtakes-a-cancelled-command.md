@@ -1,6 +1,6 @@
 # A replay lets a later call overtake a cancelled command
 
-**Ids:** CF-2. [An independent check](../runs/check-of-2c40d0ad.md) found it. It is fixed. So is CF-3, but for [what is left](#what-is-left), which has no marked test.
+**Ids:** CF-2. [An independent check](../runs/check-of-2c40d0ad.md) found it. It is fixed. So is CF-3, but for [what is left](#what-is-left).
 
 **How it shows.** A caller gives up `sleep 1; printf a >>/log; sleep 100` after 3 s, and then runs `printf b >>/log`. The log has `ab`. After `recover(replay=True)` it has `ba`, and there is no error.
 The Go client did the same once without the first `sleep`, on a busy machine.
@@ -37,5 +37,20 @@ The replay polls through a handle of its own. Otherwise the new sandbox's handle
 
 **Tests.** `test_a_replay_waits_for_the_file_that_its_caller_had_seen` and the three after it, and two cases of `TestRecover`.
 
+## A caller that only sleeps (CF-3)
+A caller started `sleep 2; printf a >>/log`, slept, and appended `b`. The replay repeated a second of that wait, and left `ba`. Polling `commands` or a file's time had the same effect.
+
+| Option | |
+|---|---|
+| Repeat every wait in full | A replay would take as long as the model had thought, in every rollout. |
+| Repeat it while the sandbox has more threads than at the start | An idle server would cost every wait, and a job that ends would hide one that begins. |
+| **Repeat it while a program has work, or a timer in it** | Taken. The host already asks that for a job that it has displaced, and `Target.await_jobs_us` lets a listing of commands wait for it. |
+
+**Cost.** Beside a server with a periodic timer, a replay repeats each wait for up to `queue` or a minute. A host of 0.3.0 does not wait.
+
+**Tests.** `test_replay_of_jobs.py` and `TestAReplayKeepsCallsAndJobsInOrder`.
+
 ## What is left
-A caller that only sleeps has seen nothing that a replay could wait for, and waiting as long proves nothing. Nor does a replay repeat a listing of commands, which has the calls that are left to their callers, or compare a file's time.
+Waiting as long proves nothing, so a job that is slower in the replay can still be overtaken. So can one that the caller had slept for longer than `queue` and a minute.
+The wait in which the last save fell is not repeated, as the client does not know how much of it came after the save.
+`test_a_replay_waits_for_a_job_that_the_save_has_caught` is expected to fail.

@@ -1,6 +1,6 @@
 # Slips of the command line and of `upload`
 
-**Status.** UK-7 is now an explicit error: `forkyard diff ID` is `NotFound` if its image is newer than it. A first snapshot that was taken after its image was replaced, and whose sandbox is gone, is still compared with the new one: no record says which it was.
+**Status.** A sandbox that has not been saved [is compared with what it came from](diff-of-a-fork.md). Otherwise UK-7 is an explicit error: `forkyard diff ID` is `NotFound` if its image is newer than it. A first snapshot that was taken after its image was replaced, and whose sandbox is gone, is still compared with the new one: no record says which it was.
 
 **Ids:** UK-7, UK-11 (its first two parts). An independent check found them. UK-7 is **partly fixed.**
 

@@ -21,6 +21,18 @@ async def test_a_replay_waits_for_a_job_that_its_caller_had_slept_for(box, then)
     assert await heir.read("/log") == b"ab"
 
 
+@pytest.mark.known
+@pytest.mark.bug("CF-3", "its log: ba")
+async def test_a_replay_waits_for_a_job_that_the_save_has_caught(box):
+    await box.exec("(sleep 4; printf a >>/log) >&- 2>&- &")
+    await box.snapshot()
+    await asyncio.sleep(6)
+    await box.exec("printf b >>/log")
+    heir = await box.recover(replay=True)
+    log = (await heir.exec("sleep 5; cat /log")).stdout
+    assert log == "ab", f"its log: {log}"
+
+
 async def test_a_replay_does_not_wait_for_an_idle_server(box):
     await box.exec("sleep 9999 >&- 2>&- &")
     await box.exec("true")
