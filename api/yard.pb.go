@@ -7702,7 +7702,9 @@ type AttachRequest struct {
 	// minute. See journal/bugs/job-waits-for-a-caller.md.
 	Leave bool `protobuf:"varint,28,opt,name=leave,proto3" json:"leave,omitempty"`
 	// With leave: the caller has cancelled, but may come back. Its output is kept, and waited for, as if it had been cut off. That is no fault.
-	MayReturn     bool `protobuf:"varint,29,opt,name=may_return,json=mayReturn,proto3" json:"may_return,omitempty"`
+	MayReturn bool `protobuf:"varint,29,opt,name=may_return,json=mayReturn,proto3" json:"may_return,omitempty"`
+	// With leave: whoever asks tells the command's caller if Started is interrupted. That fault then excuses no later command's timeout.
+	TellsCaller   bool `protobuf:"varint,30,opt,name=tells_caller,json=tellsCaller,proto3" json:"tells_caller,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -7796,6 +7798,13 @@ func (x *AttachRequest) GetLeave() bool {
 func (x *AttachRequest) GetMayReturn() bool {
 	if x != nil {
 		return x.MayReturn
+	}
+	return false
+}
+
+func (x *AttachRequest) GetTellsCaller() bool {
+	if x != nil {
+		return x.TellsCaller
 	}
 	return false
 }
@@ -10310,7 +10319,7 @@ const file_api_yard_proto_rawDesc = "" +
 	"\x0econnection_cut\x18\xc9\x01 \x01(\bR\rconnectionCut\x12)\n" +
 	"\x0esince_start_us\x18\xca\x01 \x01(\x03R\x10sinceStartMicros\x12(\n" +
 	"\vmax_lost_us\x18\xcb\x01 \x01(\x03H\x00R\rmaxLostMicros\x88\x01\x01B\x0e\n" +
-	"\f_max_lost_us\"\x98\x02\n" +
+	"\f_max_lost_us\"\xbb\x02\n" +
 	"\rAttachRequest\x12+\n" +
 	"\x06target\x18\x01 \x01(\v2\x13.forkyard.v1.TargetR\x06target\x12\x18\n" +
 	"\acommand\x18\x02 \x01(\tR\acommand\x12#\n" +
@@ -10321,7 +10330,8 @@ const file_api_yard_proto_rawDesc = "" +
 	"\x03cut\x18\x1b \x01(\bR\x03cut\x12\x14\n" +
 	"\x05leave\x18\x1c \x01(\bR\x05leave\x12\x1d\n" +
 	"\n" +
-	"may_return\x18\x1d \x01(\bR\tmayReturn\"\xfc\x01\n" +
+	"may_return\x18\x1d \x01(\bR\tmayReturn\x12!\n" +
+	"\ftells_caller\x18\x1e \x01(\bR\vtellsCaller\"\xfc\x01\n" +
 	"\fInputRequest\x12+\n" +
 	"\x06target\x18\x01 \x01(\v2\x13.forkyard.v1.TargetR\x06target\x12\x18\n" +
 	"\acommand\x18\x02 \x01(\tR\acommand\x12\x12\n" +

@@ -224,7 +224,7 @@ func (g *guest) stalledSoFar(ctx context.Context, f *following) (_ *api.Stalled,
 		return nil, "its sandbox is paused, or its host does not answer"
 	}
 	// Begun keeps this from undoing a pause.
-	stream, err := g.yard.Guest.Attach(ctx, &api.AttachRequest{Target: g.box.Target(), Command: *command, FromNow: true, Begun: true, Leave: true})
+	stream, err := g.yard.Guest.Attach(ctx, &api.AttachRequest{Target: g.box.Target(), Command: *command, FromNow: true, Begun: true, Leave: true, TellsCaller: true})
 	if err != nil {
 		return nil, "the cluster does not answer for it"
 	}

@@ -98,7 +98,7 @@ func (t *Table) Attach(ctx context.Context, req *api.AttachRequest, send func(*a
 	err := t.withCommand(ctx, req.Command, func(ctx context.Context, c *command) error {
 		if req.Leave {
 			t.leave(c, req.MayReturn)
-			return send(t.started(c, &reader{leaves: true}))
+			return send(t.started(c, &reader{leaves: req.TellsCaller}))
 		}
 		r := &reader{offsets: [2]uint64{req.StdoutOffset, req.StderrOffset}, fromNow: req.FromNow, cut: req.Cut}
 		return t.stream(ctx, c, r, func(event *api.ExecEvent) error {
