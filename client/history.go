@@ -123,6 +123,8 @@ type history struct {
 	generation, latest, forgotten uint64
 	// knowsCount says that the handle has learnt how far the sandbox's numbers had got.
 	knowsCount bool
+	// digest is that of the last state that it has saved or started from.
+	digest string
 	// exposed says that the handle has connected to a port.
 	exposed bool
 	// heir is the id of the sandbox that has replaced this one.
@@ -157,11 +159,11 @@ func (h *history) opening(ctx context.Context) (_ context.Context, done func()) 
 }
 
 // noteCount is for a fork, a recovery or a rollback that this very handle has made.
-func (h *history) noteCount() {
+func (h *history) noteCount(digest string) {
 	if h != nil {
 		h.mu.Lock()
 		defer h.mu.Unlock()
-		h.knowsCount = true
+		h.knowsCount, h.digest = true, digest
 	}
 }
 
@@ -318,18 +320,18 @@ func (h *history) end(c *pastCall, seen *progress, err error) error {
 }
 
 // saving is for a save that is about to begin. Call saved once it is acknowledged.
-func (h *history) saving() (saved func()) {
+func (h *history) saving() (saved func(digest string)) {
 	if h == nil {
-		return func() {}
+		return func(string) {}
 	}
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	began := h.tick()
 	h.changed, h.changedAt = began, time.Now()
-	return func() {
+	return func(digest string) {
 		h.mu.Lock()
 		defer h.mu.Unlock()
-		h.knowsCount = true
+		h.knowsCount, h.digest = true, digest
 		for len(h.calls) > 0 && h.calls[0].ended != 0 && h.calls[0].ended < began {
 			h.dropOldest()
 		}

@@ -12,6 +12,7 @@ import (
 
 // A savedState is what is known of the state that a recovery starts from.
 type savedState struct {
+	digest string
 	// count is how many of the sandbox's numbered calls it has, if that is known.
 	count   uint64
 	counted bool
@@ -32,6 +33,8 @@ type losses struct {
 	lacksProcesses bool
 	// idle is the gap after the last call, and lastGap that before the first call that is left to its caller, if there is one.
 	idle, lastGap time.Duration
+	// isOwnSave says that it is the handle's own snapshot or start, so that all of the first gap came after it.
+	isOwnSave bool
 }
 
 func (l *losses) addUnknown(what string) {
@@ -83,7 +86,7 @@ func (h *history) lossesOf(generation uint64, state savedState) (found losses) {
 		return found
 	}
 	found = h.compare(calls, generation, state.count, state.running)
-	found.idle = time.Since(h.changedAt)
+	found.idle, found.isOwnSave = time.Since(h.changedAt), state.digest == h.digest
 	// Such a save ends its generation. So a later number shows that the sandbox had started from it.
 	found.lacksProcesses = state.filesOnly && h.latest <= state.count
 	if found.lacksProcesses {

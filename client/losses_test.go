@@ -53,7 +53,7 @@ func (e lossEvent) happen(s *Sandbox) {
 	case e.Read != "":
 		s.noteRead(e.Read, checksum{}, nil, func(context.Context, *Sandbox) error { return nil })
 	case e.Save == "snapshot":
-		h.saving()()
+		h.saving()("")
 	case e.Save == "pause":
 		s.paused(&api.Outcome{Generation: 1}, s.history.now())
 	}
@@ -83,7 +83,7 @@ func TestWhatASavedStateLacks(t *testing.T) {
 		t.Run(c.Name, func(t *testing.T) {
 			s := new(Client).SandboxAt("a", 1)
 			if !c.ByID {
-				s.history.noteCount()
+				s.history.noteCount("")
 			}
 			for _, event := range c.Events {
 				event.happen(s)

@@ -192,7 +192,7 @@ func (r *recovery) compare(ctx context.Context, old *Sandbox) error {
 	}
 	origin := listing.StartedFrom
 	// The heir may have been paused already.
-	state := savedState{counted: origin.GetSandbox() != r.heir.ID, running: origin.GetRunning(), harmed: origin.GetHarmed()}
+	state := savedState{digest: r.saved.GetDigest(), counted: origin.GetSandbox() != r.heir.ID, running: origin.GetRunning(), harmed: origin.GetHarmed()}
 	if origin.GetSandbox() == old.ID {
 		state.count, state.filesOnly = origin.Count, r.saved.GetFilesOnly()
 	}
@@ -235,7 +235,7 @@ func (r *recovery) replace(ctx context.Context, old *Sandbox, how Recovery) erro
 		info := res.Sandboxes[0]
 		r.heir, r.saved = old.client.Sandbox(info.Id), info.Saved
 		r.heir.adopt(info.Generation, info.Host)
-		r.heir.history.noteCount()
+		r.heir.history.noteCount(info.Saved.GetDigest())
 		return info.Id, nil
 	})
 }

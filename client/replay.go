@@ -92,6 +92,10 @@ func replay(ctx context.Context, heir *Sandbox, lost *losses, queue time.Duratio
 	defer cancel()
 	var last time.Time // when a call was last made, or a command seen to end
 	var times replayTimes
+	var began time.Time
+	if lost.isOwnSave {
+		began = time.Now()
+	}
 	commands, seen := map[string]*replayed{}, lost.seen
 	command := func(id string) *replayed {
 		if commands[id] == nil {
@@ -137,7 +141,7 @@ func replay(ctx context.Context, heir *Sandbox, lost *losses, queue time.Duratio
 			return err
 		}
 		keepApart(last, call.gap)
-		if err := awaitJobs(ctx, heir, last, min(call.gap, max(queue, defaultQueue))); err != nil {
+		if err := awaitJobs(ctx, heir, cmp.Or(last, began), min(call.gap, max(queue, defaultQueue))); err != nil {
 			return err
 		}
 		times = times.with(call.start)
@@ -162,7 +166,7 @@ func replay(ctx context.Context, heir *Sandbox, lost *losses, queue time.Duratio
 		return err
 	}
 	keepApart(last, lost.idle)
-	err := awaitJobs(ctx, heir, last, min(cmp.Or(lost.lastGap, lost.idle), max(queue, defaultQueue)))
+	err := awaitJobs(ctx, heir, cmp.Or(last, began), min(cmp.Or(lost.lastGap, lost.idle), max(queue, defaultQueue)))
 	if len(times) > 0 {
 		heir.replays = []replayTimes{times.with(time.Now())}
 	}

@@ -238,7 +238,7 @@ func (s *Sandbox) Snapshot(ctx context.Context, options ...Options) (*Snapshot, 
 		return nil, err
 	}
 	if o.Key == "" || info.Timing != nil { // a key may have found an earlier one, which comes with no timing
-		saved()
+		saved(info.Digest)
 	}
 	return &Snapshot{ID: info.Id, Info: info, client: s.client}, nil
 }
@@ -257,7 +257,7 @@ func (s *Sandbox) rollback(ctx context.Context, to *Snapshot, force bool) error 
 	info, err := sandboxCall(ctx, s, s.client.Yard.Rollback, &api.RollbackRequest{Target: s.Target(), Snapshot: to.ID, Force: force})
 	if err == nil {
 		s.adopt(info.Generation, info.Host)
-		s.history.noteCount()
+		s.history.noteCount(info.Saved.GetDigest())
 	}
 	return err
 }

@@ -99,7 +99,7 @@ func (c *Client) fork(ctx context.Context, req *api.ForkRequest, o Options) ([]*
 		boxes[i] = c.Sandbox(info.Id)
 		boxes[i].adopt(info.Generation, info.Host)
 		if o.Key == "" || res.Made { // a key may have found sandboxes that others have used
-			boxes[i].history.noteCount()
+			boxes[i].history.noteCount(info.Saved.GetDigest())
 		}
 	}
 	return boxes, nil

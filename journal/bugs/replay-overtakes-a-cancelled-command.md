@@ -52,5 +52,5 @@ A caller started `sleep 2; printf a >>/log`, slept, and appended `b`. The replay
 
 ## What is left
 Waiting as long proves nothing, so a job that is slower in the replay can still be overtaken. So can one that the caller had slept for longer than `queue` and a minute.
-The wait in which the last save fell is not repeated, as the client does not know how much of it came after the save.
-`test_a_replay_waits_for_a_job_that_the_save_has_caught` is expected to fail.
+The wait in which a pause or another's save fell is not repeated, as the client does not know how much of it came after the save.
+`test_a_replay_waits_for_a_job_that_the_save_has_caught` is expected to fail for that.

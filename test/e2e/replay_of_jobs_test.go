@@ -19,14 +19,19 @@ func TestAReplayKeepsCallsAndJobsInOrder(t *testing.T) {
 
 	// CF-3
 	t.Run("WaitsForAJobThatItsCallerHadSleptFor", func(t *testing.T) {
-		box := create(t)
-		sh(t, box, "(sleep 2; printf a >>/log) >&- 2>&- &")
+		unsaved, saved := create(t), create(t)
+		for _, box := range []*client.Sandbox{unsaved, saved} {
+			sh(t, box, "(sleep 2; printf a >>/log) >&- 2>&- &")
+		}
+		must(saved.Snapshot(t.Context()))(t)
 		time.Sleep(6 * time.Second)
-		sh(t, box, "printf b >>/log")
-		heir, _, err := box.Recover(t.Context(), client.Recovery{Replay: true})
-		check(t, err)
-		if text := must(heir.Read(t.Context(), "/log"))(t); string(text) != "ab" {
-			t.Errorf("its log is %q", text)
+		for i, box := range []*client.Sandbox{unsaved, saved} {
+			sh(t, box, "printf b >>/log")
+			heir, _, err := box.Recover(t.Context(), client.Recovery{Replay: true})
+			check(t, err)
+			if text := must(heir.Read(t.Context(), "/log"))(t); string(text) != "ab" {
+				t.Errorf("log %d is %q", i, text)
+			}
 		}
 	})
 

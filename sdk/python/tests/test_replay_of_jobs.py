@@ -21,15 +21,17 @@ async def test_a_replay_waits_for_a_job_that_its_caller_had_slept_for(box, then)
     assert await heir.read("/log") == b"ab"
 
 
-@pytest.mark.known
-@pytest.mark.bug("CF-3", "its log: ba")
-async def test_a_replay_waits_for_a_job_that_the_save_has_caught(box):
-    await box.exec("(sleep 4; printf a >>/log) >&- 2>&- &")
-    await box.snapshot()
+@pytest.mark.parametrize(
+    "whose", ["its own", pytest.param("another's", marks=[pytest.mark.known, pytest.mark.bug("CF-3", "its log: ba")])]
+)
+async def test_a_replay_waits_for_a_job_that_the_save_has_caught(box, whose):
+    await box.exec("(sleep 3; printf a >>/log) >&- 2>&- &")
+    async with AsyncClient() as other:
+        await (box if whose == "its own" else other.sandbox(box.id)).snapshot()
     await asyncio.sleep(6)
     await box.exec("printf b >>/log")
     heir = await box.recover(replay=True)
-    log = (await heir.exec("sleep 5; cat /log")).stdout
+    log = (await heir.exec("until grep -q a /log; do sleep 0.05; done; cat /log")).stdout
     assert log == "ab", f"its log: {log}"
 
 

@@ -176,6 +176,8 @@ class Losses:
     lacks_processes: bool = False
     #: The gap before the first call that is left to its caller, if there is one.
     last_gap: float | None = None
+    #: Whether it is the handle's own snapshot or start, so that all of the first gap came after it.
+    is_own_save: bool = False
 
     def add_unknown(self, what: str) -> None:
         self.calls.append(LostCall(what, answered=True))
@@ -376,6 +378,7 @@ class History:
             return found
         self._enter(generation)
         found = self._compare(generation, state.count, state.running)
+        found.is_own_save = state.digest == self._digest
         # Such a save ends its generation. So a later number shows that the sandbox had started from it.
         found.lacks_processes = state.has_files_only and self._latest <= state.count
         if found.lacks_processes:

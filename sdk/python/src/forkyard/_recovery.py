@@ -220,6 +220,7 @@ class _Replay:
         seen, last = deque(losses.seen), 0.0
         self._maybe_saved = _earlier_answers(losses)
         times: Replayed = []
+        began = time.monotonic() if losses.is_own_save else 0
         self._heir._recovery.replays = [times] if losses.replay else []
         try:
             for call in (*losses.replay, None):
@@ -228,7 +229,7 @@ class _Replay:
                     last = time.monotonic() if isinstance(event, Ending) else last
                 # Python's bytecode goes by whole seconds, so files must not get closer times than they had.
                 await _sleep_until(last + min(call.gap if call else idle, _NEXT_SECOND))
-                await self._await_jobs(last, call.gap if call else losses.last_gap or idle)
+                await self._await_jobs(last or began, call.gap if call else losses.last_gap or idle)
                 times.append((call.wall_ns if call else time.time_ns(), time.time_ns()))
                 if call:
                     await self._make(call)
