@@ -26,6 +26,12 @@ func TestAReplayKeepsCallsAndJobsInOrder(t *testing.T) {
 		must(saved.Snapshot(t.Context()))(t)
 		time.Sleep(6 * time.Second)
 		for i, box := range []*client.Sandbox{unsaved, saved} {
+			for { // through another handle, so that this one sees nothing of the job
+				if _, err := c.Sandbox(box.ID).Stat(t.Context(), "/log"); api.KindOf(err) != api.NotFound {
+					break
+				}
+				time.Sleep(time.Second)
+			}
 			sh(t, box, "printf b >>/log")
 			heir, _, err := box.Recover(t.Context(), client.Recovery{Replay: true})
 			check(t, err)

@@ -8,11 +8,19 @@ import pytest
 from forkyard import AsyncClient, NotFound
 
 
+async def sleep_for_the_job(box):
+    """Its handle sees nothing of the job."""
+    await asyncio.sleep(6)
+    async with AsyncClient() as other:
+        while "log" not in [entry.name for entry in await other.sandbox(box.id).listdir("/")]:
+            await asyncio.sleep(1)
+
+
 # CF-3
 @pytest.mark.parametrize("then", ["an answered call", "a call after the recovery"])
 async def test_a_replay_waits_for_a_job_that_its_caller_had_slept_for(box, then):
     await box.exec("(sleep 2; printf a >>/log) >&- 2>&- &")
-    await asyncio.sleep(6)
+    await sleep_for_the_job(box)
     if then == "an answered call":
         await box.exec("printf b >>/log")
     heir = await box.recover(replay=True)
@@ -28,7 +36,7 @@ async def test_a_replay_waits_for_a_job_that_the_save_has_caught(box, whose):
     await box.exec("(sleep 3; printf a >>/log) >&- 2>&- &")
     async with AsyncClient() as other:
         await (box if whose == "its own" else other.sandbox(box.id)).snapshot()
-    await asyncio.sleep(6)
+    await sleep_for_the_job(box)
     await box.exec("printf b >>/log")
     heir = await box.recover(replay=True)
     log = (await heir.exec("until grep -q a /log; do sleep 0.05; done; cat /log")).stdout
