@@ -23,7 +23,7 @@ async def test_a_wait_for_a_harmed_job_that_its_caller_has_left_is_no_timeout(cl
         elif leaves == "a cancel":
             (running,) = await box.commands()
             with contextlib.suppress(asyncio.TimeoutError):
-                await asyncio.wait_for(box.command(running.id).wait(), 1)
+                await asyncio.wait_for(box.command(running.command).wait(), 1)
         await asyncio.sleep(1)  # for the leave to arrive
         with pytest.raises(e2b.SandboxException) as caught:
             await theirs.commands.run("sleep 99", timeout=4)

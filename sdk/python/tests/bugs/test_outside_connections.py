@@ -30,7 +30,7 @@ ASK = """python3 -c 'import socket; assert socket.create_connection(("127.0.0.1"
 #: E2B's threads would stay in this test's network namespace, so it has a process of its own.
 THROUGH_E2B = """
 import sys, e2b, forkyard, pytest
-server, *start = sys.argv[1:]
+server, timeout, *start = sys.argv[1:]
 theirs = e2b.Sandbox.create(network={"allow_out": [server]})
 with forkyard.Client() as yard:
     box = yard.sandbox(theirs.sandbox_id)
@@ -38,7 +38,7 @@ with forkyard.Client() as yard:
     box.pause()
     box.resume()
 with pytest.raises(e2b.SandboxException, match="was interrupted") as caught:
-    theirs.commands.run("sleep 600", timeout=timeout)
+    theirs.commands.run("sleep 600", timeout=float(timeout))
 assert not isinstance(caught.value, e2b.TimeoutException)
 """
 
@@ -119,7 +119,7 @@ def test_a_grade_that_needs_an_outside_connection_is_not_a_failure(yard):
 def test_a_wait_for_a_harmed_job_is_no_timeout(yard, timeout):
     """CLI-1, and CL-13 for a timeout under 2.5 s."""
     assert os.environ["E2B_API_URL"].startswith("http://127.0.0.1:")
-    subprocess.run([sys.executable, "-c", THROUGH_E2B, SERVER, *START], check=True, timeout=300)
+    subprocess.run([sys.executable, "-c", THROUGH_E2B, SERVER, str(timeout), *START], check=True, timeout=300)
 
 
 async def test_a_fault_before_a_tasks_snapshot_voids_no_trial(yard, monkeypatch):
