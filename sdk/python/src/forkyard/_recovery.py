@@ -244,7 +244,8 @@ class _Replay:
         """Repeats the rest of a wait while a program has work in it, as the caller may have waited for that."""
         left = last + min(gap, max(self._queue, QUEUE)) - time.monotonic()
         if last and left > 0:
-            await self._heir._list_commands(await_jobs=left)
+            target = self._heir._target() | {"awaitJobsUs": int(left * 1e6)}
+            await self._heir._transport.call("Guest/ListCommands", target, slow=left)
 
     async def _make(self, call: Call) -> None:
         request = {name: value for name, value in call.request.items() if name not in _NOT_REPLAYED}

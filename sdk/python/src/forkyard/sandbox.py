@@ -245,10 +245,10 @@ class AsyncSandbox(Uncopied):
         """Says how the main command of each service of its compose file is doing."""
         return [decode(ContainerStatus, status) for status in (await self._list_commands()).get("containers", ())]
 
-    async def _list_commands(self, await_jobs: float = 0) -> Message:
-        target = self._target() | present(awaitJobsUs=int(await_jobs * 1e6) or None)
+    async def _list_commands(self) -> Message:
+        target = self._target()
         with self._noting_loss(target), self._open_call():
-            answer = await self._transport.call("Guest/ListCommands", target, slow=await_jobs)
+            answer = await self._transport.call("Guest/ListCommands", target)
         self._observe(answer)
         return answer
 
