@@ -33,6 +33,6 @@ We void both. So a rollout that leaves a program waiting on an outside connectio
 **A harmed snapshot.** A fault between a task's last health check and its snapshot flagged that snapshot, and so voided every trial of the task for a day. The providers now ask the sandbox
 after the snapshot, and prepare each trial by itself if it has been harmed.
 
-**Test.** `test_outside_connections.py`.
+**Test.** `test_outside_connections.py`, in which `test_a_program_that_waits_on_a_connection_voids_no_grade` is expected to fail.
 
 **Cost.** Such a task is prepared once more than it has trials, and its graders have one attempt. A grader that restarts a server which holds such a connection is `Interrupted` too, as a close cannot be told from a read and a close.

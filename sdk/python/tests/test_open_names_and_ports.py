@@ -3,12 +3,14 @@
 import contextlib
 import http.client
 import os
+import subprocess
 import time
 from urllib.parse import urlsplit
 
 import e2b
 import pytest
 from bugs.rig import stopped
+from conftest import BINARY
 from hosts import daemon_of
 from test_docker import docker_host  # noqa: F401
 from test_docker_ports import fetch, proxy  # noqa: F401
@@ -85,7 +87,12 @@ def test_a_fault_reaches_a_port_through_e2b(cluster):
         box.files.write("/tmp/server.py", SERVER)
         box.commands.run("python3 /tmp/server.py >&- 2>/dev/null & until curl -s localhost:8000; do sleep 0.05; done")
         headers = {"Host": box.get_host(8000), "E2b-Traffic-Access-Token": box.traffic_access_token}
-        connection = post(urlsplit(os.environ["E2B_SANDBOX_URL"]).port, WAIT, **headers)
+        port = urlsplit(os.environ["E2B_SANDBOX_URL"]).port
+        for move in ["park", "--offload"], ["park"], ["pause"]:  # none of which is a fault
+            subprocess.run([BINARY, *move, box.sandbox_id], check=True)
+            box.connect()
+            assert post(port, "true", **headers).getresponse().status == 200
+        connection = post(port, WAIT, **headers)
         stall(cluster, box.sandbox_id)
         answer = connection.getresponse()
         assert answer.status == 503 and b"was interrupted" in answer.read()

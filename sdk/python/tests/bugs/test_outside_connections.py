@@ -115,6 +115,14 @@ def test_a_grade_that_needs_an_outside_connection_is_not_a_failure(yard):
         assert needs.wait().exit_code == 1
 
 
+@pytest.mark.known
+@pytest.mark.bug("CON-1", "had reset")
+def test_a_program_that_waits_on_a_connection_voids_no_grade(yard):
+    box = yard.create("base", network=True)
+    box.exec(f"(read <&3) 3<>/dev/tcp/{SERVER}/80 >/waits 2>&- & until [ -e /waits ]; do sleep 0.05; done")
+    assert box.snapshot().grade("sleep 1; exit 3").exit_code == 3
+
+
 @pytest.mark.parametrize("timeout", [4, 2.4])
 def test_a_wait_for_a_harmed_job_is_no_timeout(yard, timeout):
     """CLI-1, and CL-13 for a timeout under 2.5 s."""
