@@ -1,21 +1,21 @@
 """Open bugs of the connectors."""
 
+import asyncio
 import contextlib
 import http.client
 import os
-import subprocess
 import time
+import uuid
 from urllib.parse import urlsplit
 
 import e2b
 import pytest
 from bugs.rig import stopped
-from conftest import BINARY
 from hosts import daemon_of
 from test_docker import docker_host  # noqa: F401
 from test_docker_ports import fetch, proxy  # noqa: F401
 
-from forkyard import Client
+from forkyard import AsyncClient, Client
 
 # ruff: noqa: F811
 pytestmark = pytest.mark.known
@@ -61,6 +61,12 @@ def stall(cluster, id):
         box.write("/tmp/go", "")
 
 
+async def move(id, method, **how):
+    async with AsyncClient() as yard:
+        async for page in yard._transport.stream(f"Yard/{method}", {"ids": [id], "key": uuid.uuid4().hex, **how}):
+            assert not any("failure" in outcome for outcome in page.get("outcomes", ())), page
+
+
 def test_a_kill_at_a_default_limit_reaches_a_published_port(proxy):
     """CLI-2."""
     with serving(proxy) as (_, port):
@@ -88,8 +94,8 @@ def test_a_fault_reaches_a_port_through_e2b(cluster):
         box.commands.run("python3 /tmp/server.py >&- 2>/dev/null & until curl -s localhost:8000; do sleep 0.05; done")
         headers = {"Host": box.get_host(8000), "E2b-Traffic-Access-Token": box.traffic_access_token}
         port = urlsplit(os.environ["E2B_SANDBOX_URL"]).port
-        for move in ["park", "--offload"], ["park"], ["pause"]:  # none of which is a fault
-            subprocess.run([BINARY, *move, box.sandbox_id], check=True)
+        for method, how in ("Park", {"offload": True}), ("Park", {}), ("Pause", {}):  # none of which is a fault
+            asyncio.run(move(box.sandbox_id, method, **how))
             box.connect()
             assert post(port, "true", **headers).getresponse().status == 200
         connection = post(port, WAIT, **headers)
