@@ -11,7 +11,7 @@ import (
 // So such a command reserves them all, and waits until the others that have a bound leave it that many (journal/max-lost.md).
 //
 // One that sleeps for longer than it has computed gives them back. If the same command has wanted them again after a sleep, it
-// keeps them for twice as long as that was.
+// keeps them for twice as long as that was. After LongestWait it keeps only those that it uses.
 
 // A reservation is a bounded command's claim on cores.
 type reservation struct {
@@ -31,16 +31,21 @@ func (p *Policy) waitsForReservation(r *request, ahead bool) bool {
 	return ahead || int(math.Round(p.queue.slots.bounded))+p.owed(r) > max(p.sample.Cores, 1)
 }
 
+// allReserved says that a bounded command which started now would be interrupted, and so would those that run.
+func (s *slotUse) allReserved(cores int) bool { return int(math.Round(s.bounded)) >= max(cores, 1) }
+
 // reserved is how many cores a sandbox keeps from other bounded commands. The raised weight is the whole sandbox's.
 func (p *Policy) reserved(now time.Duration, h *slotHistory) (cores float64) {
 	for _, r := range h.holders {
-		if !r.Bounded || now-r.grantedAt >= p.settings.LongestWait {
+		age := now - r.grantedAt
+		if !r.Bounded || age >= p.settings.LongestGrade {
 			continue
 		}
 		// One that wants every core must leave room for another.
 		owed := p.owed(r)
 		cores = max(cores, min(h.demand, float64(max(p.sample.Cores-owed, owed))))
-		if r.reservation.credit > 0 || !h.blocked && (r.unmeasuredUntil != 0 || r.reservation.slept < 2*p.queue.sleepers[r.Text]) {
+		mayWant := r.reservation.credit > 0 || !h.blocked && (r.unmeasuredUntil != 0 || r.reservation.slept < 2*p.queue.sleepers[r.Text])
+		if mayWant && age < p.settings.LongestWait {
 			cores = max(cores, float64(owed))
 		}
 	}

@@ -88,6 +88,8 @@ type Settings struct {
 	SlotTime, SlotIdle time.Duration
 	// No command keeps another waiting for more than LongestWait, as it may never end.
 	LongestWait time.Duration
+	// The exception is a bounded command, which keeps the cores that it uses from other such commands for up to LongestGrade.
+	LongestGrade time.Duration
 	// Starting a sandbox on a busy host is taken to cost a core StartTime. A fork may overrun its caller's time by StartSlack.
 	StartTime, StartSlack time.Duration
 	// ReplayShare is the share of the cores that replayed commands may have beside others.
@@ -149,6 +151,7 @@ func Defaults() Settings {
 		SlotsPerCore: 2,
 		MinSlots:     6,
 		LongestWait:  2 * time.Minute,
+		LongestGrade: 30 * time.Minute,
 		StartTime:    100 * time.Millisecond,
 		ReplayShare:  0.25,
 		StartSlack:   500 * time.Millisecond,

@@ -36,6 +36,9 @@ func (p *Policy) overdue(now time.Duration) (oldest *request) {
 		if now-r.movedAt < p.patience() || r.Kind != Command || r.why == Pausing || r.why == PinnedMemory {
 			continue
 		}
+		if r.Bounded && p.queue.slots.allReserved(p.sample.Cores) {
+			continue
+		}
 		if now-r.movedAt >= p.patienceOf(r) && (oldest == nil || r.askedAt < oldest.askedAt) {
 			oldest = r
 		}
@@ -43,7 +46,8 @@ func (p *Policy) overdue(now time.Duration) (oldest *request) {
 	return oldest
 }
 
-// noteProgress is for a request that has been granted. The queue has moved for the siblings that waited behind it for the same.
+// noteProgress is for a request that has been granted. The queue has moved for the siblings that waited behind it for the same,
+// and after a bounded command for all others.
 func (p *Policy) noteProgress(r, overdue *request) {
 	if r == overdue {
 		p.queue.wayOut = wayOut{taken: r, freeAt: r.grantedAt + p.patienceOf(r)}
@@ -53,7 +57,7 @@ func (p *Policy) noteProgress(r, overdue *request) {
 		return
 	}
 	for _, other := range p.queue.waiting {
-		if other.askedAt >= r.askedAt && other.why == r.why && other.Family == r.Family {
+		if other.why == r.why && (other.askedAt >= r.askedAt && other.Family == r.Family || other.Bounded && r.Bounded) {
 			other.movedAt = r.grantedAt
 		}
 	}
