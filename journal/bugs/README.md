@@ -21,6 +21,7 @@ One file for each: its ids, how it showed, its cause, its fix, its test and its 
 - [A background job lost time, and nobody was told](background-time.md)
 - [A full loopback connection's backlog crosses to the receiver at a restore](backlog-crosses-at-a-restore.md)
 - [A backup from between a restore and its take-over restored with no new era](backup-before-a-take-over.md)
+- [A backup wrote through links, and a mistyped URL put a secret in a directory's name](backup-follows-links.md)
 - [A backup exited with 0, and lacked acknowledged saves](backup-from-a-lagging-member.md)
 - [A backup lost its lock for good, and blamed the store](backup-loses-its-lock.md)
 - [Bad replies were taken for damage in the store](bad-replies.md)
@@ -185,6 +186,7 @@ One file for each: its ids, how it showed, its cause, its fix, its test and its 
 - [File calls behind a link into `/dev`, and a terminal's input that did not end](file-calls-behind-links.md)
 - [File calls take a gateway's memory without bound](file-calls-fill-a-gateway.md)
 - [Under a limit on file size, a fork could not write to a larger inherited file](file-size-limit.md)
+- [After `or_files_only`, `save_every` took unsaved files for saved](files-alone-count-as-saved.md)
 - [A first write holds up the siblings that have its file](fill-holds-siblings.md)
 - [A power cut during the first start](first-start-cut.md)
 - [A first write killed a reader, or failed under a debugger](first-write-hurts-readers.md)
@@ -221,6 +223,7 @@ One file for each: its ids, how it showed, its cause, its fix, its test and its 
 - [A graft after a restore committed a snapshot whose packs were gone](graft-after-a-restore.md)
 - [A rollout makes its grader's fork fail as if the cluster had](graft-does-not-restore.md)
 - [A clean grader scored the files of a harmed job](graft-drops-marks.md)
+- [A rollout that removed a server's log was never graded](graft-refuses-removed-files.md)
 - [A graft renumbers files that the rollout never touched](graft-renumbers.md)
 - [A graft hands a descriptor to another file](graft-swaps-an-open-file.md)
 - [A mounted data set takes a fork's room](graft-takes-room.md)
@@ -234,6 +237,7 @@ One file for each: its ids, how it showed, its cause, its fix, its test and its 
 - [A stream of events has one try's headers and another's body](headers-of-an-earlier-try.md)
 - [`/healthz` was "ok" with every janitor dead, or with etcd at its quota](health-beside-dead-janitors.md)
 - [A health check passed on a database's temporary server](health-check-too-early.md)
+- [A writer that the kernel held back lost time that nobody counted](held-back-writes.md)
 - [A small writer was held for ever](held-for-ever.md)
 - [A forwarded connection that a fault holds up is scored](held-forward-is-scored.md)
 - [A held command waited with no error](held-in-silence.md)
@@ -307,6 +311,7 @@ One file for each: its ids, how it showed, its cause, its fix, its test and its 
 - [Locks on `/dev/null` and the limit files were shared by all sandboxes of a host](locks-on-shared-inodes.md)
 - [Three races of a capture](locks-terminals-filters.md)
 - [A host gave another cluster's logs](logs-of-another-cluster.md)
+- [Graders that ran or queued for two minutes were interrupted by the next](long-graders-lose-their-cores.md)
 - [A store outage of over three minutes lost sandboxes on healthy hosts](long-outage-loses-sandboxes.md)
 - [Nothing tidied up when an event loop ended](loops-that-end.md)
 - [`commands` and `forward` never get over a loss](loss-is-told-for-ever.md)
@@ -437,7 +442,9 @@ One file for each: its ids, how it showed, its cause, its fix, its test and its 
 - [A replay misjudged a forked worker, the end of its event loop, and a hold](replay-and-its-own-process.md)
 - [A replay lets a later call overtake a cancelled command](replay-overtakes-a-cancelled-command.md)
 - [A replay never returned after a command with a file as its input](replay-that-never-returns.md)
+- [A replay waited for a poll's answer from before the save](replay-waits-for-a-saved-answer.md)
 - [A replay trusted its history unless it saw a gap](replay-without-proof.md)
+- [After a replay, an uploaded source looked older than what was built before it](replayed-upload-looks-old.md)
 - [A host that missed one reply of etcd ended all its sandboxes](reply-lost-before-a-compaction.md)
 - [`forkyard report` left out a dead host without naming it](report-hides-a-host.md)
 - [The time of a cancelled request was paid back to the wrong commands, or never](resend-paid-back-later.md)
@@ -451,6 +458,7 @@ One file for each: its ids, how it showed, its cause, its fix, its test and its 
 - [The documented restore of etcd and an older store never ended](restore-never-ends.md)
 - [A restore gave each forked process its own copy, and was killed at the limit](restore-unshares-workers.md)
 - [A restored etcd rolls paused sandboxes back in silence](restored-etcd.md)
+- [A restored rollout of verifiers began afresh](restored-harness-is-refused.md)
 - [A long command's result was thrown away as it ended](result-forgotten.md)
 - [A command that its host had killed could be scored](result-outlives-a-loss.md)
 - [Waiting commands kept a resume from being sent](resume-without-connection.md)
@@ -610,6 +618,7 @@ One file for each: its ids, how it showed, its cause, its fix, its test and its 
 - [`upload` made separate files of hard links](upload-splits-hard-links.md)
 - [An upload wrote through the links that a sandbox had left](upload-through-links.md)
 - [`upload` follows a rollout's link in a graft, or from before an upgrade](upload-trusts-old-links.md)
+- [Go's uploads took a cut reader for a whole one, and an archive's first entry of a name won](uploads-that-end-wrongly.md)
 - [A capture drops what follows an urgent byte on a connection that is not accepted](urgent-byte-before-accept.md)
 - [A trial at its own limit had no reward, or too high a one](verifier-at-the-trials-own-limit.md)
 - [Through E2B, verifiers and Inspect scored a program that we had interrupted](verifiers-reads-on.md)
