@@ -201,6 +201,7 @@ func run(ctx context.Context, config Config, given Given, open func(*Host) error
 		}
 		return err
 	}
+	bequests := h.takeBequests() // before any sandbox can start
 	go func() { h.die(wire.Serve(h.life, given.Listener, config.Keys.Mutual(), h.handler())) }()
 	h.given.Fence.Pulse()
 	go h.renew()
@@ -222,8 +223,8 @@ func run(ctx context.Context, config Config, given Given, open func(*Host) error
 	go h.keepWitnesses()
 	go h.witnessSaves()
 	go h.sweepWitnesses()
-	h.salvaging.Go(h.inherit)          // only now, so that whoever hears of a loss finds this host to resume on
-	if blob.Replicated(config.Store) { // a directory is as near as the cache
+	h.salvaging.Go(func() { h.inherit(bequests) }) // only now, so that whoever hears of a loss finds this host to resume on
+	if blob.Replicated(config.Store) {             // a directory is as near as the cache
 		go h.warmImages()
 	}
 	if config.Health != nil {

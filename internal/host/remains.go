@@ -78,6 +78,7 @@ func (h *Host) takeBequests() (layers []bequest) {
 			layers = append(layers, b)
 		}
 	}
+	h.given.Lineage.Note(warden.Inherited, true)
 	for i, b := range layers {
 		of := run{b.ID, b.Epoch, b.Generation}
 		if its, ok := keys[of]; ok {
@@ -114,8 +115,7 @@ func (h *Host) bequeathing(record *ledger.Sandbox) sandbox.Options {
 	return options
 }
 
-func (h *Host) inherit() {
-	left := h.takeBequests()
+func (h *Host) inherit(left []bequest) {
 	worthSaving, err := h.succeed(h.life, left)
 	close(h.succeeded)
 	if err != nil {

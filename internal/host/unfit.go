@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/forkyard/forkyard/api"
+	"github.com/forkyard/forkyard/internal/host/warden"
 	"github.com/forkyard/forkyard/internal/ledger"
 	"github.com/forkyard/forkyard/internal/sandbox/health"
 	"github.com/forkyard/forkyard/internal/sandbox/jail"
@@ -19,6 +20,7 @@ import (
 func (h *Host) awaitDisk(ctx context.Context) bool {
 	for h.disk.Probe(); h.disk.Broken(); h.disk.Probe() {
 		slog.Error("the host cannot start", "why", h.disk.Problem())
+		h.given.Lineage.Note(warden.Inherited, true) // or else files on that disk would keep the host from ever stopping
 		if !sleep(ctx, probeInterval) {
 			return false
 		}

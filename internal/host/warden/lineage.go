@@ -30,6 +30,8 @@ const (
 	StoreProved Fact = incarnationBytes + iota
 	// Drained: the operator has drained the host.
 	Drained
+	// Inherited: the present daemon has bequeathed again what it was handed, so the warden need not keep that. It is for that daemon alone.
+	Inherited
 )
 
 // Note records whether a fact holds.
@@ -65,12 +67,29 @@ func (l *Lineage) handOver() ([]*os.File, error) {
 	return files, json.NewEncoder(io.NewOffsetWriter(l.file, lineageBytes)).Encode(l.Bequests)
 }
 
-// dropBequests makes sure that only one daemon gets them, in case they are why it crashes.
 func (l *Lineage) dropBequests() {
-	for _, b := range l.Bequests {
+	closeAll(l.Bequests)
+	l.Bequests = nil
+}
+
+func closeAll(bequests []Bequest) {
+	for _, b := range bequests {
 		_ = b.File.Close() // it is only kept alive
 	}
-	l.Bequests = nil
+}
+
+// bury takes what a daemon has left. One that never came to inherit has run no sandbox, and the next gets what it was handed.
+// One that has finished its work leaves nothing.
+func (l *Lineage) bury(left []Bequest, finished bool) {
+	if !l.Holds(Inherited) {
+		closeAll(left)
+		return
+	}
+	l.Note(Inherited, false)
+	l.dropBequests()
+	if l.Bequests = left; finished {
+		l.dropBequests()
+	}
 }
 
 func inheritLineage(fd int) (l Lineage, err error) {

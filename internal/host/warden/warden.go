@@ -15,6 +15,7 @@
 package warden
 
 import (
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"errors"
@@ -57,8 +58,11 @@ type Config struct {
 // DefaultWedgedAfter is long, since replacing a host that is merely slow loses its sandboxes.
 const DefaultWedgedAfter = time.Minute
 
+// A stopping host whose daemons keep failing tries to salvage for salvageShare times WedgedAfter.
+const salvageShare = 10
+
 // Run keeps a host running until ctx ends. It then lets the daemon save its
-// sandboxes, and leaves no process, mount or cgroup.
+// sandboxes, or another salvage their files, and leaves no process, mount or cgroup.
 func Run(ctx context.Context, config Config) (err error) {
 	// The mount namespace and the children's death signal belong to this thread.
 	runtime.LockOSThread()
@@ -91,10 +95,11 @@ func Run(ctx context.Context, config Config) (err error) {
 	defer lineage.file.Close()
 	defer func() { err = errors.Join(err, removeImagesGroup(own, name)) }()
 	defer lineage.dropBequests()
+	var stoppingSince time.Time
 	for {
 		started := time.Now()
 		err := live(ctx, config, own, name, lineage)
-		if ctx.Err() != nil || errors.Is(err, errSetUp) || errors.Is(err, errQuit) {
+		if ctx.Err() != nil && len(lineage.Bequests) == 0 || errors.Is(err, errSetUp) || errors.Is(err, errQuit) {
 			return err
 		}
 		if exit, ok := errors.AsType[*exec.ExitError](err); ok && exit.ExitCode() == ExitRefused {
@@ -102,9 +107,19 @@ func Run(ctx context.Context, config Config) (err error) {
 		}
 		slog.Warn("starting the host afresh", "why", err)
 		select {
-		case <-ctx.Done():
-			return nil
+		case <-config.Quit:
+			return errQuit
 		case <-time.After(time.Second - time.Since(started)):
+		}
+		if ctx.Err() != nil {
+			if len(lineage.Bequests) == 0 {
+				return nil
+			}
+			if stoppingSince = cmp.Or(stoppingSince, time.Now()); time.Since(stoppingSince) > salvageShare*config.WedgedAfter {
+				return fmt.Errorf("no daemon has started, so the files of the host's lost sandboxes were not salvaged: %w", err)
+			}
+			slog.Warn("the host stops once it has salvaged the files of its lost sandboxes")
+			lineage.Note(Drained, true)
 		}
 	}
 }
@@ -169,7 +184,7 @@ func live(ctx context.Context, config Config, own *cgroup.Group, name string, li
 	if err != nil {
 		return errors.Join(err, lazyfs.Unmount(MountDir(config.Dir), devices))
 	}
-	defer func() { lineage.dropBequests(); lineage.Bequests = descriptors.close() }() // after the kill that follows
+	defer func() { lineage.bury(descriptors.close(), err == nil) }() // after the kill that follows
 	defer func() {
 		// All at once: a daemon that saw its sandboxes die would report them lost while
 		// the rest of this life was still there. A task waiting for FUSE outlives SIGKILL
@@ -205,7 +220,7 @@ func live(ctx context.Context, config Config, own *cgroup.Group, name string, li
 		return err
 	}
 	daemon, err := spawnService("daemon", config.Daemon, groups, groups.heap, daemonEnded, append([]*os.File{daemonControl, daemonFence, config.Listener, daemonKeeper, backstop.daemons, backstop.lifeline}, inheritance...))
-	if lineage.dropBequests(); err != nil {
+	if err != nil {
 		return err
 	}
 	go func() {
@@ -215,13 +230,20 @@ func live(ctx context.Context, config Config, own *cgroup.Group, name string, li
 	look, ending := time.NewTicker(lookEvery), false
 	defer look.Stop()
 	for stop := ctx.Done(); ; {
+		if len(lineage.Bequests) > 0 && lineage.Holds(Inherited) {
+			lineage.dropBequests()
+		}
+		mayStop := stop
+		if len(lineage.Bequests) > 0 { // a daemon that is told to stop before it has them would leave without a salvage
+			mayStop = nil
+		}
 		select {
 		case <-look.C:
 			was := ending
 			if ending = isEnding(files.Pid); was && ending {
 				return errors.New("lazyfs has been stopped, and is stuck in its own mount")
 			}
-		case <-stop:
+		case <-mayStop:
 			_ = daemon.Signal(unix.SIGTERM) // it may have just died
 			// There is no limit: with the store away it keeps trying until we are killed.
 			stop = nil
