@@ -230,6 +230,11 @@ func (l *launcher) boot(ctx context.Context, root snapshot.Root, manifest *snaps
 				return err
 			}
 		}
+		copied, err := l.admitStart(ctx, image, options.Occasion)
+		if err != nil {
+			return err
+		}
+		defer copied()
 		if err := l.launch(ctx, image, options); err != nil {
 			return err
 		}
