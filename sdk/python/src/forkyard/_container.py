@@ -148,6 +148,7 @@ class Trial:
         self._timed_from = time.monotonic()
         #: How long its start took.
         self._start_seconds = 0.0
+        self._timed_out: set[object] = set()
         self._was_cancelled = False
         self._first_epoch = 0
         self._was_paused_before_fork = False
@@ -427,6 +428,12 @@ class Trial:
     def note_timeout(self) -> None:
         """Says that a time limit of the framework has passed. The next call checks whose fault that was."""
         self._was_cancelled = True
+
+    def note_agents_timeout(self, whose: object = None) -> None:
+        """Is `note_timeout`, but only the first time. It comes before a grader, whose waits are too late to count."""
+        if whose not in self._timed_out:
+            self._timed_out.add(whose)
+            self.note_timeout()
 
     async def kill_overdue(self, command: str) -> None:
         """Kills a command whose call has been cancelled, once it is known whose fault that was."""

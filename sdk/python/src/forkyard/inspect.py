@@ -123,6 +123,8 @@ class ForkyardSandboxEnvironment(SandboxEnvironment):
         timeout_retry: bool = True,
         concurrency: bool = True,
     ) -> ExecResult[str]:
+        if current_origin() == "scorer" and not solving():
+            _note_time_limit(self._trial)
         is_remote = cmd == [SANDBOX_CLI, "exec"]
         if is_remote and input:
             self._notice_timeout(json.loads(input))
@@ -191,14 +193,17 @@ def _skips_cleanup() -> bool:
     return any(f.f_code.co_name == "sandboxenv_context" and f.f_locals.get("cleanup") is False for f in callers)
 
 
+def _note_time_limit(trial: Trial) -> None:
+    if any(event.event == "sample_limit" and event.type in ("time", "working") for event in transcript().events):
+        trial.note_agents_timeout()
+
+
 async def _fail_unless_fair(trial: Trial) -> None:
     """A scorer need not call the sandbox. So it falls to this to raise a fault, or a time limit that we used up."""
-    events = transcript().events
-    kinds = {event.event for event in events}
+    kinds = {event.event for event in transcript().events}
     if "sample_init" not in kinds:  # there is no sample to fail
         return
-    if any(event.event == "sample_limit" and event.type in ("time", "working") for event in events):
-        trial.note_timeout()
+    _note_time_limit(trial)
     try:
         await trial.check_fair()
     except ForkyardError:

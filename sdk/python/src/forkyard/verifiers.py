@@ -78,6 +78,10 @@ async def _watched_score(task: Task[Any], trace: Trace[Any], *args: Any, **optio
     except asyncio.CancelledError:  # as at the time limit
         for grader in _isolated(called):
             await run_shielded(grader._check_scoring_timeout())
+        if trace.is_timeout:  # already, so that it will not say so of this one
+            for own in (one for one in called if one._rollouts):
+                own._trial.count_grading_delay()
+                own._trial.note_timeout()
         raise
     finally:
         _scoring.reset(token)
@@ -275,8 +279,9 @@ class ForkyardBackend(RuntimeBackend):
             self._trial.count_start()
         if rollout.trace.stop_condition == "scoring_timeout":
             self._trial.count_grading_delay()
-        if rollout.trace.is_timeout:
             self._trial.note_timeout()
+        elif rollout.trace.is_timeout:
+            self._trial.note_agents_timeout(rollout.trace.id)
         with contextlib.suppress(ForkyardError):  # the trial remembers a fault
             await self._trial.check_fair()
         _fail(rollout, self._trial.fault)
@@ -305,6 +310,9 @@ class ForkyardBackend(RuntimeBackend):
     def _note_call(self) -> None:
         if (called := _scoring.get()) is not None:
             called.add(self)
+            for trace in (one.trace for one in self._rollouts):
+                if trace.is_timeout and trace.stop_condition != "setup_timeout":
+                    self._trial.note_agents_timeout(trace.id)
 
     def _is_grading(self) -> bool:
         """A scorer may start a sandbox, whose preparation is no part of the grade."""

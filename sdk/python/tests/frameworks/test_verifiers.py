@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import runpy
 import sys
+import time
 from pathlib import Path
 
 import pytest
@@ -320,3 +321,23 @@ async def test_with_an_isolated_grader_an_agents_timeout_is_scored_only_without_
         trace = await vf.Agent(config, interception=server).run(Late(vf.TaskData(prompt="Wait.")))
     want = (0, False, ["SandboxError"]) if pauses else (0.5, True, [])
     assert (trace.reward, trace.ok, [error.type for error in trace.errors]) == want
+
+
+async def test_a_graders_wait_does_not_void_an_earlier_timeout(model):
+    """UCN-1."""
+
+    class Queued(vf.Task[vf.TaskData]):
+        async def finalize(self, runtime):
+            runtime.backend._trial._timed_from -= 9999  # so that a busy machine is no excuse
+            await asyncio.sleep(9999)
+
+        @vf.reward
+        async def right(self, runtime: vf.Runtime) -> float:
+            result = await runtime.run(["true"], {})
+            runtime.backend._trial._delays.waited_since(time.monotonic() - 5)  # as for its turn
+            return float(result.exit_code == 0)
+
+    config = EXAMPLE["agent_config"](model(lambda _: "Done."), timeout={"finalize": 0.1})
+    async with EXAMPLE["server_at"](TRAINER) as server:
+        trace = await vf.Agent(config, interception=server).run(Queued(vf.TaskData(prompt="Wait.")))
+    assert (trace.is_timeout, trace.reward, trace.errors) == (True, 1, [])
