@@ -187,6 +187,7 @@ One file for each: its ids, how it showed, its cause, its fix, its test and its 
 - [File calls take a gateway's memory without bound](file-calls-fill-a-gateway.md)
 - [Under a limit on file size, a fork could not write to a larger inherited file](file-size-limit.md)
 - [After `or_files_only`, `save_every` took unsaved files for saved](files-alone-count-as-saved.md)
+- [The files for a salvage went with a daemon that did not start, or with a host that was stopping](files-go-with-a-daemon-that-does-not-start.md)
 - [A first write holds up the siblings that have its file](fill-holds-siblings.md)
 - [A power cut during the first start](first-start-cut.md)
 - [A first write killed a reader, or failed under a debugger](first-write-hurts-readers.md)
@@ -220,6 +221,7 @@ One file for each: its ids, how it showed, its cause, its fix, its test and its 
 - [A caller with no key could use up a gateway's memory](gateway-strangers.md)
 - [Generated code sees other inode numbers](generated-code.md)
 - [A group's graders interrupt each other on an idle host](graders-interrupt-each-other.md)
+- [A grader's wait for its turn voided an agent's earlier timeout](graders-wait-voids-a-timeout.md)
 - [A graft after a restore committed a snapshot whose packs were gone](graft-after-a-restore.md)
 - [A rollout makes its grader's fork fail as if the cluster had](graft-does-not-restore.md)
 - [A clean grader scored the files of a harmed job](graft-drops-marks.md)
@@ -556,6 +558,7 @@ One file for each: its ids, how it showed, its cause, its fix, its test and its 
 - [Each stall of etcd of over 5 s begins the wait for a dead host again](stall-restarts-a-failover.md)
 - [No role could start beside a full etcd, and nothing watched the size of etcd's file](start-at-nospace.md)
 - [A job from `start` failed in a stall, and what it left was scored](started-job-in-a-stall.md)
+- [Forks were admitted where their restores could not fit](starts-overfill-a-host.md)
 - [Discards starved a page fault](starved-fault.md)
 - [`cluster.sh stop` on all machines at once loses running sandboxes, and exits with 0](stop-on-all-machines.md)
 - [A daemon that stood still for 7 s was killed](stopped-daemon.md)
