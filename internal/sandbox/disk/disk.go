@@ -233,8 +233,10 @@ func (d *Disk) Shrink(room int64) error {
 	return d.upper.tune("reserved_clusters", st.Bfree-min(st.Bavail, uint64(room)/blockSize))
 }
 
-// Lend makes half of the disk's reserve free until takeBack, which may be called again. No program may run meanwhile.
+// Lend makes half of the disk's reserve free until takeBack, which may be called again, and the inodes that Reserve has set aside.
+// No program may run meanwhile.
 func (d *Disk) Lend() (takeBack func() error) {
+	steerBack := lendNumbers(d)
 	reserve := func(blocks func(now uint64) uint64) error {
 		d.mu.RLock()
 		defer d.mu.RUnlock()
@@ -245,9 +247,9 @@ func (d *Disk) Lend() (takeBack func() error) {
 	}
 	var before uint64
 	if reserve(func(now uint64) uint64 { before = now; return now / 2 }) != nil { // as where /sys is read-only
-		return func() error { return nil }
+		return sync.OnceValue(steerBack)
 	}
-	return sync.OnceValue(func() error { return reserve(func(uint64) uint64 { return before }) })
+	return sync.OnceValue(func() error { return errors.Join(reserve(func(uint64) uint64 { return before }), steerBack()) })
 }
 
 // Err returns ErrDamaged or ErrExhausted from the first lost write on. The sandbox may then read

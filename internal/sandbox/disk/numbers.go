@@ -3,6 +3,8 @@ package disk
 import (
 	"log/slog"
 	"sync"
+
+	"golang.org/x/sys/unix"
 )
 
 // numbering gives a file born in the upper layer its number in a tree. That is
@@ -47,4 +49,25 @@ func (d *Disk) Reserve(ino uint64) {
 		d.steered = taken
 	}
 	d.upper.steer(d.steered)
+}
+
+// lendNumbers lets new files have the reserved numbers until steerBack, if hardly any others are free. A wake must make its deleted
+// files again, and ext4 never looks just below its goal. It must not overlap Reserve.
+func lendNumbers(d *Disk) (steerBack func() error) {
+	const few = 1024
+	var st unix.Statfs_t
+	u, steered := d.current(), d.steered
+	if u == nil || steered <= d.numbers.taken || unix.Fstatfs(u.mount, &st) != nil || st.Ffree > steered+few {
+		return func() error { return nil }
+	}
+	u.steer(d.numbers.taken)
+	return func() error {
+		d.mu.RLock()
+		defer d.mu.RUnlock()
+		if d.upper == nil {
+			return ErrClosed
+		}
+		u.steer(steered)
+		return nil
+	}
 }
