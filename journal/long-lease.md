@@ -28,7 +28,7 @@ The floor is the lease and its margin, 32.5 s, and half a second until the janit
 The janitor's graces only delay the suspicion, so up to 26 s of them now cost nothing. We took each of the nine out in turn. Seven then failed a test of the short lease.
 The other two had no test, and now have: a lone host with the long lease is fenced at once when a full etcd takes writes again, and a host whose successor renews waits out the others' grace. So none was deleted.
 
-A janitor counts from the first look that showed the last renewal. It begins again after a gap of 5 s between looks, as etcd may have been restored to that very renewal meanwhile.
+A janitor counts from the first look that showed the last renewal. After a gap of 5 s between looks, etcd may have been restored to that very renewal. It then begins again, unless it had suspected the host and [the store shows no return](bugs/stall-restarts-a-failover.md).
 So a host that dies during an outage of etcd is fenced 33 s after that. The model assumes that a janitor's transaction is not held up across a whole restore; the manual has every janitor stopped first.
 
 While etcd is away, a host now extends every 5 s, with a read of its own enrolment in each second between. That is a fifth of the writes and listings. The reads are how it knows within 2.5 s that it is cut off, which interrupts sandboxes that talk with the outside.
@@ -43,5 +43,5 @@ A machine that stands still for longer than the lease and 1.5 s loses its sandbo
 At its waking the sandboxes would run before any process could freeze them, and the kernel has a timer that kills but none that freezes a cgroup. With a janitor running, the host would have been fenced a second later.
 
 ## Checks
-`test/model/leases.pml` holds in 5,994,125 states, and fails with each of ten planted bugs. The simulation has worlds with both leases, and one more plant.
+`test/model/leases.pml` held in 5,994,125 states, and failed with each of ten planted bugs. With a host's return from a suspicion it has 81 million, which take five minutes and 5.5 GB. The simulation has worlds with both leases, and one more plant.
 `TestTheDefaultLease` holds the rig to its promises with this lease, through 25 s outages and two failovers. It runs in CI, though [a check](runs/check-of-2c40d0ad.md) took it for one of `make faults-slow`.

@@ -326,12 +326,12 @@ func (h *Host) join(ctx context.Context) (err error) {
 
 // renew keeps the fence open for as long as etcd lets it.
 func (h *Host) renew() {
-	h.ledger.KeepRenewing(h.life, h.self, func() (*api.Load, func(error)) {
+	h.term.enrolment.KeepRenewing(h.life, func() (*api.Load, func(time.Duration, error)) {
 		sent := warden.Now()
-		return h.reportedLoad(), func(err error) {
+		return h.reportedLoad(), func(term time.Duration, err error) {
 			switch {
 			case err == nil:
-				if err := h.noteRenewal(sent); err != nil {
+				if err := h.noteRenewal(sent, term); err != nil {
 					h.die(fmt.Errorf("fence: %w", err))
 				}
 			case errors.Is(err, ledger.ErrDead):

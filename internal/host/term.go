@@ -74,17 +74,17 @@ func (t *term) wantsListing(listed, now warden.Instant) bool {
 
 // beginTerm is for a host that sent its registration at sent.
 func (h *Host) beginTerm(sent warden.Instant, era uint64) error {
-	h.term.enrolment, h.term.alone = h.ledger.NewEnrolment(h.writer(), h.self.ID, era), make(chan struct{})
+	h.term.enrolment, h.term.alone = h.ledger.NewEnrolment(h.writer(), h.self, era), make(chan struct{})
 	h.term.enrolment.Lengthen(h.self.Term)
 	if h.config.Lease > ledger.ShortTerm {
 		if err := warden.NoteIncarnation(h.config.Dir, h.config.Address, string(h.self.ID)); err != nil {
 			slog.Warn("if this host is killed, its lease will have to be waited out", "error", err)
 		}
 	}
-	return h.noteRenewal(sent)
+	return h.noteRenewal(sent, ledger.ShortTerm)
 }
 
-func (h *Host) noteRenewal(sent warden.Instant) error {
+func (h *Host) noteRenewal(sent warden.Instant, term time.Duration) error {
 	h.term.note(sent)
 	h.term.mu.Lock()
 	if now := warden.Now(); time.Duration(now-h.term.renewed) >= extendAfter {
@@ -92,7 +92,7 @@ func (h *Host) noteRenewal(sent warden.Instant) error {
 	}
 	h.term.renewed = max(h.term.renewed, sent)
 	h.term.mu.Unlock()
-	return h.given.Fence.Extend(sent, h.term.enrolment.Term())
+	return h.given.Fence.Extend(sent, term)
 }
 
 func (h *Host) sinceRenewal() time.Duration {

@@ -167,6 +167,9 @@ func (f *failover) observe(list []ledger.Status, now time.Time) (hushed bool) {
 			w = new(watched)
 		}
 		watching[s.ID] = w
+		if hidesRestore(gap) {
+			w.last = w.last.afterGap(s, w.seen)
+		}
 		w.seen.note(s.Beat, now, gap)
 		if s.State == ledger.Live || s.Beat != w.lastBeat { // it may have renewed, and its wait begins again
 			w.last = nil

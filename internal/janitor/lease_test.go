@@ -24,7 +24,7 @@ func takeLease(t *testing.T, etcd kv.Store, store *bucket) leaseholder {
 	l := must(ledger.OpenStore(ctx, etcd))
 	t.Cleanup(func() { l.Close() })
 	inc := must(l.Register(ctx, ledger.Member{Name: "holder", Role: ledger.Host, Term: ledger.DefaultLease}))
-	h := leaseholder{l.NewEnrolment(store, inc.ID, 0), l, inc}
+	h := leaseholder{l.NewEnrolment(store, inc, 0), l, inc}
 	if h.Lengthen(inc.Term); h.Term() != ledger.ShortTerm {
 		t.Fatal("it has a long lease that the store does not know of")
 	}
@@ -80,22 +80,6 @@ func TestProofsGoOnceTheirExtensionsHaveEnded(t *testing.T) {
 		time.Sleep(2 * ledger.DefaultLease)
 		if check(t, h.Keep(t.Context(), h.renew)); len(store.names("term/")) != len(before) {
 			t.Errorf("the store has %v", store.names("term/"))
-		}
-	})
-}
-
-// etcd may have been restored in that time, and have forgotten later renewals.
-func TestALongLeaseCountsAgainOnceTheJanitorHasLostEtcd(t *testing.T) {
-	withMarkedStore(t, func(t *testing.T, etcd *kvtest.Memory, store *bucket) {
-		way := &link{Store: etcd}
-		go newJanitor(t, way, store).Run(t.Context())
-		h := takeLease(t, etcd, store)
-		time.Sleep(10 * time.Second)
-		way.cut.Store(true)
-		time.Sleep(10 * time.Second)
-		way.cut.Store(false)
-		if took := h.untilFenced(); took < ledger.FenceDelay(ledger.DefaultLease) || took > time.Minute {
-			t.Errorf("fenced %v after that", took)
 		}
 	})
 }

@@ -1,6 +1,7 @@
 package janitor
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"log/slog"
@@ -9,6 +10,7 @@ import (
 	"time"
 
 	"github.com/forkyard/forkyard/internal/ledger"
+	"github.com/forkyard/forkyard/internal/level"
 	"github.com/forkyard/forkyard/internal/store/blob"
 )
 
@@ -18,7 +20,35 @@ type lastTerm struct {
 	began atomic.Pointer[time.Time]
 	// unextended says that the store has no extension for it, so that it began with the renewal that wrote that beat.
 	unextended atomic.Bool
-	tries      int
+	// earlier may be nil. It is began from before a gap between looks, and counts once absent says that the gap hides no return.
+	earlier *time.Time
+	absent  atomic.Bool
+	tries   int
+}
+
+// hidesRestore reports whether a gap between looks is long enough for a restore, after which etcd may have forgotten later renewals.
+func hidesRestore(gap time.Duration) bool { return gap >= ledger.ShortTerm }
+
+// afterGap returns what is still known after such a gap, which takes a new revocation. seen is from before it.
+func (term *lastTerm) afterGap(s ledger.Status, seen firstRead) *lastTerm {
+	if term == nil || !s.Suspected || !s.Extends() { // it cannot have renewed, or that term is over
+		return term
+	}
+	if s.Level < level.Five { // it does not tell the store of its return
+		return new(lastTerm)
+	}
+	return &lastTerm{earlier: cmp.Or(term.earlier, term.since(seen))}
+}
+
+// since returns a time from which the term can be counted, if one is known yet.
+func (term *lastTerm) since(seen firstRead) *time.Time {
+	switch {
+	case term.absent.Load():
+		return term.earlier
+	case term.unextended.Load():
+		return &seen.at
+	}
+	return term.began.Load()
 }
 
 // A firstRead is when a member's beat was first read, in an unbroken run of looks. Its renewal was sent before that.
@@ -27,9 +57,9 @@ type firstRead struct {
 	at   time.Time
 }
 
-// note takes a look that has come gap after the last. A long gap may hide a restore, and later renewals that etcd has forgotten.
+// note takes a look that has come gap after the last.
 func (s *firstRead) note(beat int64, now time.Time, gap time.Duration) {
-	if beat != s.beat || gap >= ledger.ShortTerm || s.at.IsZero() {
+	if beat != s.beat || hidesRestore(gap) || s.at.IsZero() {
 		*s = firstRead{beat, now}
 	}
 }
@@ -42,13 +72,10 @@ const (
 
 // left returns how long it is until s may be fenced, or how soon to ask again. s was read before now.
 func (term *lastTerm) left(s ledger.Status, seen firstRead, now time.Time) time.Duration {
-	if term.unextended.Load() {
-		return ledger.FenceDelay(s.Term) - now.Sub(seen.at)
-	}
 	if !s.Extends() {
 		term.began.CompareAndSwap(nil, &now)
 	}
-	if began := term.began.Load(); began != nil {
+	if began := term.since(seen); began != nil {
 		return ledger.FenceDelay(s.Term) - now.Sub(*began)
 	}
 	return failoverInterval
@@ -59,6 +86,9 @@ func (term *lastTerm) revocation(s ledger.Status) ledger.Revocation {
 	r := ledger.Revocation{ID: s.ID, Revoked: func() { term.began.CompareAndSwap(nil, new(time.Now())) }}
 	if s.Suspected && s.Term > ledger.ShortTerm {
 		r.Unextended = func() { term.unextended.Store(true) }
+	}
+	if term.earlier != nil {
+		r.Beat, r.Absent = s.Beat, func() { term.absent.Store(true) }
 	}
 	return r
 }

@@ -121,7 +121,7 @@ func (h *simHost) prolong(sent time.Time) {
 // extend turns to the store whenever a renewal is late, and looks after its enrolment once that has been refused.
 func (h *simHost) extend(offset time.Duration) {
 	ctx := context.WithValue(h.ctx, taskKey{}, true)
-	enrolment := h.ledger.NewEnrolment(&cachingProxy{Store: h.store}, h.inc.ID, 0)
+	enrolment := h.ledger.NewEnrolment(&cachingProxy{Store: h.store}, h.inc, 0)
 	enrolment.Lengthen(h.lease)
 	kept := false
 	for time.Sleep(offset); ctx.Err() == nil; time.Sleep(ledger.RenewInterval/2 + 1) {

@@ -18,7 +18,7 @@ func enrol(t *testing.T, etcd kv.Store, store *bucket) (*ledger.Incarnation, *le
 	l := must(ledger.OpenStore(ctx, etcd))
 	t.Cleanup(func() { l.Close() })
 	inc := must(l.Register(ctx, ledger.Member{Role: ledger.Host}))
-	e := l.NewEnrolment(store, inc.ID, must(l.Guard.GetStoreMark(ctx)).Era())
+	e := l.NewEnrolment(store, inc, must(l.Guard.GetStoreMark(ctx)).Era())
 	return inc, e, e.Keep(ctx, func(ctx context.Context) error { return l.Renew(ctx, inc, nil) })
 }
 

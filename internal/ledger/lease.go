@@ -33,7 +33,7 @@ func (f folder) lease() time.Duration {
 	return longest
 }
 
-// Term is how long the host may act after it sent a renewal or an extension that has succeeded.
+// Term is how long the host may act after it sent an extension that has succeeded. A renewal may give less (returns.go).
 func (e *Enrolment) Term() time.Duration {
 	e.mu.Lock()
 	defer e.mu.Unlock()

@@ -61,6 +61,8 @@ type Incarnation struct {
 	mu sync.Mutex
 	// beats is how often its beat key is known to have been put.
 	beats int64
+	// suspectedAt is the beat of the last suspicion that a renewal has found.
+	suspectedAt int64
 	// witnessed is the count of its last Witness.
 	witnessed int64
 	// raised is the last one, and raisedAt its revision. That is zero after a raise has been refused.
@@ -201,7 +203,7 @@ func (l *Ledger) renew(ctx context.Context, inc *Incarnation, load *api.Load, ti
 	// makes inc look alive for longer.
 	txn := kv.Txn{
 		If:   inc.remembered(),
-		Then: []kv.Op{kv.Put(key, mustMarshal(load)), kv.Get(key).Keys(), kv.Get(levelKey), kv.Get(storedMarkKey)},
+		Then: []kv.Op{kv.Put(key, mustMarshal(load)), kv.Get(key).Keys(), kv.Get(levelKey), kv.Get(storedMarkKey), kv.Get(suspectPrefix + string(inc.ID))},
 		Else: inc.whyForgotten(),
 	}
 	publication, asked := l.Guard.newest.beginRenewal()
@@ -219,6 +221,7 @@ func (l *Ledger) renew(ctx context.Context, inc *Incarnation, load *api.Load, ti
 	inc.mu.Lock()
 	defer inc.mu.Unlock()
 	inc.beats = max(inc.beats, res.Replies[1].One().Version)
+	inc.suspectedAt = max(inc.suspectedAt, decodeSuspicions(res.Replies[4].Pairs)[inc.ID])
 	return nil
 }
 

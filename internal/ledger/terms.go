@@ -51,6 +51,7 @@ func (f folder) has(kind string) bool { return len(f.all(kind)) > 0 }
 type Enrolment struct {
 	ledger *Ledger
 	store  blob.Store
+	inc    *Incarnation
 	folder string
 	era    uint64
 	// wanted is the term that Keep enrols for.
@@ -61,13 +62,15 @@ type Enrolment struct {
 	valid bool
 	// term is the one that it was stored with.
 	term time.Duration
+	// returned is the beat of the last suspicion that it has told the store of (returns.go).
+	returned int64
 	// proofs has until when each must stay in the store, which is as long as the extension that it has earned. Zero means that it is being listed.
 	proofs map[string]time.Time
 }
 
-// NewEnrolment returns one that allows nothing until Keep has succeeded. era must have been read after id registered.
-func (l *Ledger) NewEnrolment(store blob.Store, id IncarnationID, era uint64) *Enrolment {
-	return &Enrolment{ledger: l, store: store, folder: folderOf(id), era: era, wanted: ShortTerm, proofs: map[string]time.Time{}}
+// NewEnrolment returns one that allows nothing until Keep has succeeded. era must have been read after inc registered.
+func (l *Ledger) NewEnrolment(store blob.Store, inc *Incarnation, era uint64) *Enrolment {
+	return &Enrolment{ledger: l, store: store, inc: inc, folder: folderOf(inc.ID), era: era, wanted: ShortTerm, proofs: map[string]time.Time{}}
 }
 
 // Keep enrols the host, and clears the revocations of suspicions that it has outlived. renew must renew it in etcd.
@@ -101,7 +104,11 @@ func (e *Enrolment) Keep(ctx context.Context, renew func(context.Context) error)
 	e.mu.Lock()
 	e.valid, e.term = true, e.wanted
 	e.mu.Unlock()
-	return deleteObjects(ctx, e.store, append(spent, before.all(revocationName)...))
+	// Without the revocations it can extend its lease again.
+	if err := e.storeReturn(ctx); err != nil {
+		return err
+	}
+	return deleteObjects(ctx, e.store, slices.Concat(spent, before.earlierReturns(), before.all(revocationName)))
 }
 
 // enrol writes only to a store that has the cluster's mark, by which janitors know where to revoke.
@@ -171,6 +178,9 @@ type Revocation struct {
 	Revoked func()
 	// Unextended may be nil. It is called after that if no extension is left either, so that only etcd's renewals have to be waited out.
 	Unextended func()
+	// Absent may be nil. It is called last if the host has neither taken a long lease nor cleared a revocation since it was suspected at Beat.
+	Absent func()
+	Beat   int64
 }
 
 // Revoke carries out revocations. The store must be known to have the cluster's mark.
@@ -185,13 +195,17 @@ func Revoke(ctx context.Context, store blob.Store, revocations []Revocation) err
 				return err
 			}
 			r.Revoked()
-			if r.Unextended == nil {
+			if r.Unextended == nil && r.Absent == nil {
 				return nil
 			}
 			// Only a listing that has our name is known to be recent. Without one, the wait is longer.
 			found, err := blob.Names(ctx, store, folderOf(r.ID))
-			if err == nil && slices.Contains(found, own) && !folder(found).has(proofName) {
+			recent := err == nil && slices.Contains(found, own)
+			if recent && r.Unextended != nil && !folder(found).has(proofName) {
 				r.Unextended()
+			}
+			if recent && r.Absent != nil && !folder(found).hasReturned(r.ID, r.Beat) {
+				r.Absent()
 			}
 			return nil
 		})

@@ -12,12 +12,12 @@
 
 /* etcd: the term in the host's record, and whether its record or beat has changed since the janitor read them. */
 byte recorded = SHORT;
-bool live = true, changed, raised, away, restored;
+bool live = true, suspected, changed, raised, away, restored;
 /* An etcd that was restored in silence is like any other. One that is known to be restored lets nothing start before newHost has waited. */
 bool declared;
 
 /* The store. */
-bool leaseObject, proof, revoked, witness;
+bool leaseObject, proof, revoked, witness, returned;
 
 /* The host's lease, and the ticks that are left of it and of its last extension. */
 byte term = SHORT, left, extensionLeft;
@@ -27,6 +27,10 @@ byte renewalSent, proofSent, sinceRead, sinceRevoked, sinceAway, newHostWait;
 byte read;
 /* The janitor has been unable to read etcd for longer than the short term. */
 bool interrupted;
+/* There is a revocation that the host has not listed. */
+bool unlisted;
+/* The host has found the suspicion, and the renewal that is on its way was sent before the store knew of that. */
+bool knows, early;
 /* The sandbox runs elsewhere. */
 bool taken;
 
@@ -34,6 +38,7 @@ bool taken;
 #define SPEND(t) t = (t > 0 -> t - 1 : 0)
 #define LEFT(sent) (term + 1 > sent -> term + 1 - sent : 0)
 #define EXTEND(sent) left = (LEFT(sent) > left -> LEFT(sent) : left)
+#define REVOKE revoked = true; unlisted = true
 #define ANSWERS (live && !away && !restored)
 
 active proctype promise() {
@@ -51,10 +56,32 @@ end:	do
 
 active proctype renewer() {
 end:	do
-	:: renewalSent = 1;
-	   atomic { ANSWERS -> changed = true }
-	   atomic { EXTEND(renewalSent); renewalSent = 0 }
+	:: atomic { renewalSent = 1; early = !returned }
+	   atomic { ANSWERS -> changed = true; knows = knows || suspected }
+	   atomic {
+		byte long = term;
+#if defined(BUG_LONG_AS_SOON_AS_STORED)
+		term = (knows && !returned -> SHORT : term);
+#elif !defined(BUG_LONG_AFTER_A_SUSPICION)
+		term = (knows && early -> SHORT : term);
+#endif
+		EXTEND(renewalSent);
+		term = long; long = 0; renewalSent = 0; early = false
+	   }
 	od
+}
+
+/* A host that has been suspected tells the store before it takes the long lease again, or clears a revocation. There is one suspicion here. */
+active proctype returner() {
+	atomic { revoked -> unlisted = false }
+	atomic { ANSWERS -> changed = true; knows = true }
+#ifdef BUG_CLEAR_BEFORE_STORING
+	revoked = unlisted;
+	returned = true
+#else
+	returned = true;
+	revoked = unlisted
+#endif
 }
 
 /* Both authorities hear of the long lease before the host takes it. A host that registers at level 4 has no earlier record. */
@@ -99,11 +126,18 @@ active proctype janitor() {
 	bool extended;
 end:	do
 	:: atomic { !away -> read = recorded; changed = false; interrupted = false; sinceRead = 1; sinceRevoked = 0 }
+	   atomic {
+		!away;
+		if
+		:: !changed && !(interrupted && read == LONG) -> suspected = true
+		:: else -> read = 0; sinceRead = 0; goto end
+		fi
+	   }
 #ifdef BUG_LIST_BEFORE_REVOKING
 	   extended = proof;
-	   atomic { revoked = true; sinceRevoked = 1 }
+	   atomic { REVOKE; sinceRevoked = 1 }
 #else
-	   atomic { revoked = true; sinceRevoked = 1 }
+	   atomic { REVOKE; sinceRevoked = 1 }
 	   extended = proof;
 #endif
 	   if
@@ -114,17 +148,29 @@ end:	do
 #endif
 	   :: sinceRevoked > read
 	   fi;
+	   /* After a gap the count stands, if a later revocation's listing shows that the host has not returned. */
+	   if
+	   :: atomic { interrupted && !away -> REVOKE }
+#ifdef BUG_IGNORE_RETURNS
+	      interrupted = false
+#else
+	      interrupted = returned
+#endif
+	   :: skip
+	   fi;
 	   atomic {
 		!away;
 		if
 #ifdef BUG_COUNT_THROUGH_AN_OUTAGE
 		:: live && !changed && !declared -> live = false; taken = true
-#else
+#elif defined(BUG_COUNT_A_SHORT_LEASE_THROUGH)
 		:: live && !changed && !declared && !(interrupted && read == LONG) -> live = false; taken = true
+#else
+		:: live && !changed && !declared && !interrupted -> live = false; taken = true
 #endif
 		:: else
 		fi;
-		read = 0; extended = false
+		read = 0; extended = false; sinceRead = 0; sinceRevoked = 0
 	   }
 	od
 }
@@ -161,6 +207,6 @@ active proctype newHost() {
 		:: !raised -> wait = SHORT
 		fi
 	}
-	atomic { revoked = true; newHostWait = 1 }
+	atomic { REVOKE; newHostWait = 1 }
 	atomic { newHostWait > wait -> taken = true }
 }
