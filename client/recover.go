@@ -53,6 +53,7 @@ type recovery struct {
 	key   string
 	heir  *Sandbox
 	saved *api.Saved
+	ttl   time.Duration
 	// harmedSave is the digest of the state that a recovery has given this sandbox, if that has a harmed background job.
 	harmedSave string
 	// compared says that an heir has told what its state has. Until then lost says that this is not known.
@@ -180,6 +181,7 @@ func (r *recovery) catchUp(ctx context.Context, old *Sandbox, how Recovery) erro
 	case r.lost.obstacle != "":
 		return diverged("the sandbox cannot be replayed: %s", r.lost.obstacle)
 	}
+	defer r.heir.keepRenewing(ctx, r.ttl)()
 	err := replay(ctx, r.heir, &r.lost, how.Queue)
 	r.heir.replays = slices.Concat(old.replays, r.heir.replays) // only now, as the lost calls have had theirs
 	return err
@@ -233,7 +235,7 @@ func (r *recovery) replace(ctx context.Context, old *Sandbox, how Recovery) erro
 			return "", err
 		}
 		info := res.Sandboxes[0]
-		r.heir, r.saved = old.client.Sandbox(info.Id), info.Saved
+		r.heir, r.saved, r.ttl = old.client.Sandbox(info.Id), info.Saved, info.Ttl.AsDuration()
 		r.heir.adopt(info.Generation, info.Host)
 		r.heir.history.noteCount(info.Saved.GetDigest())
 		return info.Id, nil

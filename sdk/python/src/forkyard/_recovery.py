@@ -15,6 +15,7 @@ from ._endings import Lasting
 from ._file_times import Replayed
 from ._follower import STREAMS
 from ._history import EXEC, READ, READ_ERRORS, Call, Ending, Losses, Progress, Read, SavedState, now
+from ._renewal import while_renewing
 from ._transport import new_key, warn
 from ._wire import Message, duration, present
 from .command import AsyncCommand
@@ -80,6 +81,7 @@ class Recovery:
         #: The replays that have led to this sandbox, the oldest first.
         self.replays: list[Replayed] = []
         self._key = ""
+        self._ttl: str | None = None
         # The heir's Saved, and what that state lacks, once an heir has answered.
         self._saved: Message = {}
         self._losses: Losses | None = None
@@ -136,7 +138,7 @@ class Recovery:
                 if replay and losses.obstacle:
                     raise Diverged(f"sandbox {old.id} cannot be replayed: {losses.obstacle}")
                 if replay:
-                    await _Replay(heir, queue).run(losses, idle)
+                    await while_renewing(heir, self._ttl, _Replay(heir, queue).run(losses, idle))
                 heir._recovery.replays[:0] = self.replays  # only now, as the lost calls have had theirs
                 return heir
             except Diverged:
@@ -196,7 +198,7 @@ class Recovery:
             raise
         heir = self.heir = old._client.sandbox(child["id"])
         heir._adopt(child)
-        self._saved = child["saved"]
+        self._saved, self._ttl = child["saved"], child.get("ttl")
         heir._history.note_start(self._saved["digest"])
         for call in self.open_calls:
             call.end()
