@@ -67,7 +67,7 @@ func (g *grafter) findHeld(ctx context.Context, before snapshot.Tree, state *Sta
 	if err != nil {
 		return nil, err
 	}
-	held, rewrittenIn := map[string]heldFile{}, map[string]bool{}
+	held := map[string]heldFile{}
 	for name, use := range inUse {
 		graft := g.lastGraftOver(name)
 		if !use.Held || graft == nil {
@@ -83,7 +83,6 @@ func (g *grafter) findHeld(ctx context.Context, before snapshot.Tree, state *Sta
 		case is != nil && standsFor(is, was, cmp.Or(source, is), use):
 			if is.Data.Hash() != was.Data.Hash() {
 				held[name] = heldFile{Use: use, was: was}
-				rewrittenIn[path.Dir(name)] = rewrittenIn[path.Dir(name)] || use.Updated
 			}
 		case !canBeKept(was, source, use):
 			return nil, errInUse(graft, name)
@@ -91,13 +90,39 @@ func (g *grafter) findHeld(ctx context.Context, before snapshot.Tree, state *Sta
 			held[name] = heldFile{use, was, true}
 		}
 	}
-	// A database's files must all be of one time. SQLite would read its old log over the new pages.
-	for name, file := range held {
-		if file.lost && file.Updated && rewrittenIn[path.Dir(name)] {
-			return nil, errInUse(g.lastGraftOver(name), name)
-		}
+	if name := splitDatabase(inUse, held); name != "" {
+		return nil, errInUse(g.lastGraftOver(name), name)
 	}
 	return held, nil
+}
+
+// splitDatabase returns a lost file that belongs with one which has kept its name, or "". A server would read its old log over
+// the new pages, or write back to a file that others use with another log.
+func splitDatabase(inUse map[string]process.Use, held map[string]heldFile) string {
+	kept, rewrittenIn := map[string]bool{}, map[string]bool{}
+	for name, use := range inUse {
+		if file := held[name]; use.Held && !file.lost {
+			kept[databaseOf(name)] = true
+			rewrittenIn[path.Dir(name)] = rewrittenIn[path.Dir(name)] || file.Updated
+		}
+	}
+	for name, file := range held {
+		// A file of less than a page is a lock, or has a pid.
+		if file.lost && (kept[databaseOf(name)] || file.Updated && file.was.Data.Size() >= snapshot.PageSize && rewrittenIn[path.Dir(name)]) {
+			return name
+		}
+	}
+	return ""
+}
+
+// databaseOf returns the main file for one that SQLite, DuckDB or LMDB keeps beside it, and otherwise the name itself.
+func databaseOf(name string) string {
+	for _, suffix := range []string{"-wal", "-shm", "-journal", ".wal", "-lock"} {
+		if main, ok := strings.CutSuffix(name, suffix); ok {
+			return main
+		}
+	}
+	return name
 }
 
 func (g *grafter) lastGraftOver(name string) *placedGraft {

@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"github.com/forkyard/forkyard/api"
+	"github.com/forkyard/forkyard/internal/knownbug"
 	"github.com/forkyard/forkyard/internal/level"
 )
 
@@ -66,6 +67,15 @@ os.mkfifo("fifo"); f = os.open("fifo", os.O_RDWR); os.write(f, b"b")`,
 		"NameOfADeletedFile":      {`f = open("file"); os.unlink("file")`, "echo new >file", `print(f.read(3), open("file").read(3))`, "old new"},
 		"RemovedDatabase":         {database, "rm db*", query, "(1,)"},
 		"ChangedDatabase":         {database, `python3 -c 'import sqlite3; sqlite3.connect("db", isolation_level=None).execute("insert into t values(2)")'`, query, "(1,) (2,)"},
+		"LogAndLockBesideADatabase": {
+			database + `; log, lock = open("log", "a+"), open("db.lock", "w+"); print("." * 9000, file=log, flush=True); print(1, file=lock, flush=True)`,
+			`rm log db.lock; python3 -c 'import sqlite3; sqlite3.connect("db", isolation_level=None).execute("insert into t values(2)")'`, query, "(1,) (2,)",
+		},
+		// Two logs would be written back to one file, which itself has not changed.
+		"DatabaseWithANewLog": {database, "for f in db-*; do cp $f new; mv new $f; done", query, ""},
+		"HalfOfATable": {
+			`a, b = open("a", "w+b", 0), open("b", "w+b", 0); a.write(heap[:8192]); b.write(heap[:8192])`, "rm a; echo new 1<>b", query, "",
+		},
 		// Its old log would be read over the new pages.
 		"HalfOfADatabase": {database, `pkill -KILL python3; python3 -c 'import sqlite3; db = sqlite3.connect("db"); db.execute("drop table t"); db.close()'`, query, ""},
 	} {
@@ -93,4 +103,20 @@ os.mkfifo("fifo"); f = os.open("fifo", os.O_RDWR); os.write(f, b"b")`,
 			equal(t, strings.TrimSpace(y.graftOnto(t, task, rollout, graft).move(y).sh(result)), c.want)
 		})
 	}
+}
+
+// A restart of a server closes its database, which removes the log.
+func TestARolloutThatHasClosedAServersDatabaseIsGraded(t *testing.T) {
+	if knownbug.Shows(t, "VFI-2", `which a process is using`) {
+		return
+	}
+	y := newYard(t)
+	parent := y.create(t, nil)
+	parent.sh(`mkdir /repo; cd /repo; python3 -c 'import signal, sqlite3
+db = sqlite3.connect("db", isolation_level=None); db.execute("pragma journal_mode=wal"); db.execute("create table t as select 1")
+open("/ready", "w"); signal.pause()' &>/dev/null & until [ -e /ready ]; do sleep 0.01; done`)
+	const query = `python3 -c 'import sqlite3; db = sqlite3.connect("/repo/db"); print(*db.execute("select * from t")); db.close()'`
+	task := parent.snapshot()
+	parent.sh("pkill -KILL python3; while pgrep python3; do sleep 0.01; done; " + query)
+	equal(t, y.graftOnto(t, task, parent.snapshot(), &api.Graft{Path: "/repo"}).sh(query), "(1,)\n")
 }

@@ -10,7 +10,7 @@ import (
 // A Use says what processes do with a file. One that is not held is only watched.
 type Use struct {
 	Held, Written bool
-	// Updated says that one description both reads and writes it, as a database's does.
+	// Updated says that one description both reads it and writes it in place, as a database's does.
 	Updated bool
 	// ByPath says that a description of it is restored by opening its path, as those of sockets and FIFOs are not.
 	ByPath bool
@@ -46,7 +46,7 @@ func PathsInUse(saved []byte, onDisk func(container int, path string) string) (m
 func notePathsInUse(s *state.State, note func(Use, ...[]byte)) {
 	for _, file := range s.Files.GetFiles() {
 		mode := file.Flags & unix.O_ACCMODE
-		note(Use{Held: true, Written: mode != unix.O_RDONLY, Updated: mode == unix.O_RDWR, ByPath: true}, file.GetPath().GetName())
+		note(Use{Held: true, Written: mode != unix.O_RDONLY, Updated: file.Flags&(unix.O_ACCMODE|unix.O_APPEND) == unix.O_RDWR, ByPath: true}, file.GetPath().GetName())
 		note(Use{Held: true}, file.GetUnix().GetPath())
 		note(Use{Held: true}, file.GetUnix().GetLinks()...)
 		for _, watch := range file.GetInotify().GetWatches() {
