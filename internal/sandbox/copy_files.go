@@ -47,6 +47,8 @@ func (cs *captures) copyFiles(ctx context.Context, sink *pack.ScratchWriter) (_ 
 		return nil, err
 	}
 	at.commands.Commands = nil // but their keys stay, so that none runs twice
+	// Clients take a later call as a sign that the sandbox has started from these files. The gap keeps a replay from succeeding.
+	s.commands.Numbers.Skip()
 	if at.tree, err = s.Disks.main.Capture(ctx, sink); err != nil {
 		return nil, err
 	}

@@ -9,6 +9,10 @@
 **Fix.** At that moment the host now saves the files and lets the processes run on (`host/reprieve.go`). It then tries for `--wedged-after`, a minute by default, and saves the files again each quarter of that.
 The copy is made under the cgroup's freezer, as ptrace cannot stop a traced process (`sandbox/copy_files.go`). If the files cannot be copied so, the host gives up at once, as it did.
 
+**A bug that this caused** (VHO-1, found by the check of cd2f9bc4). Clients assume that a save of files alone ends its generation, so one more call after the copy made a replay succeed without the processes.
+The copy now skips a call's number, so every client finds a change that it cannot make again, and the replay is `Diverged`. In that case `lost_calls` has an unknown change, and does not name the processes.
+`test_no_replay_succeeds_from_files_that_were_saved_while_it_ran_on` shows it.
+
 **Not chosen.**
 - Only waiting longer. A host does not know its notice, and one that is killed after 30 s would have lost the files too.
 - Waiting until the host is killed. One sandbox under `strace` would keep a machine from ever stopping, as the systemd unit has no time limit.

@@ -66,3 +66,12 @@ def test_a_host_that_is_killed_meanwhile_has_saved_the_files(cluster):
     with pytest.raises(forkyard.Interrupted, match="has run"):
         box.exec("echo once >>/file", key="once")
     expect("its files", box.exec("cat /file /mapped; pgrep -cx sleep").stdout, "once\nboth\n0\n")
+
+
+def test_no_replay_succeeds_from_files_that_were_saved_while_it_ran_on(cluster):
+    """VHO-1."""
+    box, host = stop_its_host(cluster, "a traced child")
+    outcome(box.exec, "echo later >>/file")
+    os.kill(host, signal.SIGQUIT)
+    until(lambda: not alive(host), "the host to quit", 120, 0.1)
+    expect("a replay", outcome(box.recover, replay=True).partition(":")[0], "Diverged")
