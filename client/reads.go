@@ -112,7 +112,7 @@ func (h *history) addReads(found *losses, generation, savedBegan uint64) {
 
 // await makes the read until it gives what it gave. The heir remembers only that answer, as its caller has seen no other.
 func (r *pastRead) await(ctx context.Context, heir *Sandbox, queue time.Duration) error {
-	for deadline := time.Now().Add(slowest*r.took + queue); time.Now().Before(deadline); time.Sleep(10 * time.Millisecond) {
+	for wait, isUp := newPatience(heir, slowest*r.took+queue), false; !isUp; {
 		probe := heir.client.SandboxAt(heir.ID, heir.Generation()).In(r.container)
 		err := r.again(ctx, probe)
 		if len(probe.history.reads) == 0 {
@@ -121,6 +121,13 @@ func (r *pastRead) await(ctx context.Context, heir *Sandbox, queue time.Duration
 		if now := probe.history.reads[0]; now.isLike(r) {
 			heir.history.addRead(now)
 			return nil
+		}
+		select {
+		case <-wait.next:
+			if isUp, err = wait.look(ctx); err != nil {
+				return err
+			}
+		case <-time.After(10 * time.Millisecond):
 		}
 	}
 	return diverged("the replay of %s has not given what its caller had seen", r.name)

@@ -63,20 +63,6 @@ func (p *prefixes) Write(data []byte) (int, error) {
 	return len(data), nil
 }
 
-// beginsWith waits until it is that long, or its command is done, or it is too late.
-func (p *prefixes) beginsWith(want checksum, done, late <-chan struct{}) bool {
-	if want.length == 0 {
-		return true
-	}
-	at := p.byLength[want.length]
-	select {
-	case <-at.reached:
-	case <-done:
-	case <-late:
-	}
-	return isClosed(at.reached) && at.sum == want
-}
-
 func isClosed(c <-chan struct{}) bool {
 	select {
 	case <-c:
@@ -236,10 +222,13 @@ func (c *replayed) compare(ctx context.Context, heir *Sandbox, was progress) err
 		}()
 	}
 	if !was.ended {
-		return c.compareSoFar(ctx, was)
+		return c.compareSoFar(ctx, heir, was)
 	}
-	if err := c.awaitEnd(ctx, heir, slowest*was.ran+max(c.queue, defaultQueue)); err != nil {
+	if err := newPatience(heir, slowest*was.ran+max(c.queue, defaultQueue)).await(ctx, c.done, nil); err != nil {
 		return err
+	}
+	if !isClosed(c.done) {
+		return diverged("the replay of %s has not ended", c.name)
 	}
 	switch exit := c.result.Exit; {
 	case isFault(c.err):
@@ -254,32 +243,64 @@ func (c *replayed) compare(ctx context.Context, heir *Sandbox, was progress) err
 	return nil
 }
 
-// awaitEnd waits for that long, and begins again whenever it finds the sandbox paused.
-func (c *replayed) awaitEnd(ctx context.Context, heir *Sandbox, patience time.Duration) error {
-	const looks = 16
-	for left := looks; left > 0; left-- {
-		select {
-		case <-c.done:
-			return nil
-		case <-time.After(patience / looks):
-		}
-		if info, err := heir.Get(ctx); err != nil {
-			return err
-		} else if info.State == api.Sandbox_PAUSED {
-			left = looks + 1
-		}
-	}
-	return diverged("the replay of %s has not ended", c.name)
+// A patience is a time that begins again whenever one of its looks finds the sandbox paused. A call that waits costs one look.
+type patience struct {
+	heir *Sandbox
+	step time.Duration
+	left int
+	// next is when it is time for a look.
+	next <-chan time.Time
 }
 
-func (c *replayed) compareSoFar(ctx context.Context, was progress) error {
-	late, cancel := context.WithTimeout(context.WithoutCancel(ctx), slowest*was.until.Sub(was.from)+c.queue) // ctx ends the command's call
-	defer cancel()
-	if c.stdout.beginsWith(was.stdout, c.done, late.Done()) && c.stderr.beginsWith(was.stderr, c.done, late.Done()) {
-		return nil
+const looks = 16
+
+func newPatience(heir *Sandbox, whole time.Duration) *patience {
+	return &patience{heir, whole / looks, looks, time.After(whole / looks)}
+}
+
+// look follows a receive from next, and reports whether the time is up.
+func (p *patience) look(ctx context.Context) (isUp bool, err error) {
+	info, err := p.heir.Get(ctx)
+	p.left, p.next = p.left-1, time.After(p.step)
+	if info.GetState() == api.Sandbox_PAUSED {
+		p.left = looks
 	}
-	if isClosed(c.done) && isFault(c.err) {
-		return c.err
+	return p.left <= 0, err
+}
+
+// await returns once either channel is closed, or the time is up.
+func (p *patience) await(ctx context.Context, one, other <-chan struct{}) error {
+	for {
+		select {
+		case <-one:
+			return nil
+		case <-other:
+			return nil
+		case <-p.next:
+		}
+		if isUp, err := p.look(ctx); isUp || err != nil {
+			return err
+		}
 	}
-	return diverged("the replay of %s has not written what its caller had seen", c.name)
+}
+
+func (c *replayed) compareSoFar(ctx context.Context, heir *Sandbox, was progress) error {
+	wait := newPatience(heir, slowest*was.until.Sub(was.from)+c.queue)
+	for output, want := range map[*prefixes]checksum{&c.stdout: was.stdout, &c.stderr: was.stderr} {
+		if want.length == 0 {
+			continue
+		}
+		at := output.byLength[want.length]
+		if err := wait.await(ctx, at.reached, c.done); err != nil {
+			return err
+		}
+		if isClosed(at.reached) && at.sum == want {
+			continue
+		}
+		if isClosed(c.done) && isFault(c.err) {
+			return c.err
+		}
+		return diverged("the replay of %s has not written what its caller had seen", c.name)
+	}
+	return nil
 }

@@ -64,6 +64,38 @@ func TestAReplayKeepsCallsAndJobsInOrder(t *testing.T) {
 		}
 	})
 
+	// UCN-2
+	t.Run("LosesNoneOfItsWaitToAHold", func(t *testing.T) {
+		ctx, run := t.Context(), map[string]string{"run": "held"}
+		box := must(c.Create(ctx, "base", client.Options{Labels: run}))(t)
+		// Only in the replay does the job wait, for a file that comes after the hold.
+		sh(t, box, "(touch /began; until [ $(domainname) = "+box.ID+" -o -e /go ]; do sleep 0.05; done; touch /ready) >&- 2>&- &")
+		await := func(id, path string) {
+			for _, err := c.Sandbox(id).Stat(ctx, path); api.KindOf(err) == api.NotFound; _, err = c.Sandbox(id).Stat(ctx, path) {
+				time.Sleep(20 * time.Millisecond)
+			}
+		}
+		await(box.ID, "/ready")
+		must(box.Stat(ctx, "/ready"))(t)
+		recovered := make(chan error, 1)
+		go func() {
+			_, _, err := box.Recover(ctx, client.Recovery{Replay: true, Queue: 6 * time.Second})
+			recovered <- err
+		}()
+		heir := box
+		for ; heir.ID == box.ID; time.Sleep(20 * time.Millisecond) {
+			for _, info := range must(c.ListSandboxes(ctx, run))(t) {
+				heir = c.Sandbox(info.Id)
+			}
+		}
+		await(heir.ID, "/began")
+		must(c.Pause(ctx, client.Batch{Sandboxes: []*client.Sandbox{heir}, Hold: true}))(t)
+		time.Sleep(10 * time.Second)
+		must(c.Resume(ctx, client.Batch{Sandboxes: []*client.Sandbox{heir}}))(t)
+		check(t, heir.Write(ctx, "/go", nil))
+		check(t, <-recovered)
+	})
+
 	// LR-4
 	t.Run("WaitsForNoAnswerFromBeforeTheSave", func(t *testing.T) {
 		ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)

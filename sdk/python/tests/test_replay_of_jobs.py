@@ -1,6 +1,7 @@
 """A replay keeps a caller's calls and its background jobs in their order."""
 
 import asyncio
+import contextlib
 import os
 
 import pytest
@@ -87,3 +88,27 @@ async def test_a_replay_keeps_an_upload_newer_than_what_was_built_before_it(box,
         await box.upload(tmp_path, "/source")
     assert (await box.exec("[ /source/large* -nt /built ] && stat -c %Y /source/old")).stdout == "5\n"
     assert await box.read(f"/source/{large}") == data
+
+
+# UCN-2
+@pytest.mark.parametrize("seen", ["output", "a file"])
+async def test_a_hold_uses_up_none_of_a_replays_wait(box, seen):
+    """Only in the replay does the job wait, for a file that comes after the hold."""
+    job = f"until [ $(domainname) = {box.id} -o -e /go ]; do sleep 0.05; done; touch /ready; echo ready; sleep 9999"
+    command = await box.start(job)
+    async with AsyncClient() as other:
+        reader = command if seen == "output" else other.sandbox(box.id).command(command.id)
+        async with contextlib.aclosing(aiter(reader)) as pieces:
+            await anext(pieces)
+    if seen == "a file":
+        await box.stat("/ready")
+    recovery = asyncio.create_task(box.recover(replay=True, queue=6))
+    while not recovery.done() and not (box._recovery._losses and await box._recovery.heir.commands()):
+        await asyncio.sleep(0.01)
+    async with AsyncClient() as other:
+        heir = other.sandbox(box._recovery.heir.id)
+        await heir.pause(hold=True)
+        await asyncio.sleep(10)
+        await heir.resume()
+        await heir.write("/go", "")
+    assert await recovery is box._recovery.heir

@@ -206,6 +206,20 @@ class Recovery:
         return heir
 
 
+class _Patience:
+    """So many seconds, which begin again whenever a look finds the sandbox paused. A call that waits costs one look."""
+
+    def __init__(self, heir: AsyncSandbox, seconds: float) -> None:
+        self._heir, self.step, self._looks_left = heir, seconds / _LOOKS, _LOOKS
+        self._next_look = time.monotonic() + self.step
+
+    async def is_up(self) -> bool:
+        if self._looks_left and time.monotonic() >= self._next_look:
+            self._looks_left = _LOOKS if (await self._heir.info()).state == "paused" else self._looks_left - 1
+            self._next_look = time.monotonic() + self.step
+        return not self._looks_left
+
+
 class _Replay:
     """Begins the calls in the order in which they took effect, each after what its caller had seen before it."""
 
@@ -290,7 +304,7 @@ class _Replay:
 
     async def _await_read(self, read: Read) -> None:
         """Makes it until it gives what it gave. The heir remembers only that answer, as its caller saw no other."""
-        heir, deadline = self._heir, time.monotonic() + _SLOWEST * read.seconds + self._queue
+        heir, patience = self._heir, _Patience(self._heir, _SLOWEST * read.seconds + self._queue)
         while read.at not in self._saved:
             probe = type(heir)(heir._client, heir.id)
             probe.generation, probe.host = heir.generation, heir.host
@@ -302,18 +316,18 @@ class _Replay:
                     await probe._call(read.method, **read.request)
             if any(new.request == read.request and new.answer == read.answer for new in probe._history.reads):
                 return heir._history.note_read(read.method, read.request, heir.generation, read.answer)
-            if time.monotonic() > deadline and read.at in self._maybe_saved:
+            if (is_late := await patience.is_up()) and read.at in self._maybe_saved:
                 self._saved = self._maybe_saved
-            elif time.monotonic() > deadline:
+            elif is_late:
                 name = f"{read.method.removeprefix('Guest/')} {read.request.get('path', '')}"
                 raise Diverged(f"the replay of {name} has not given what its caller had seen")
             await asyncio.sleep(0.01)
 
     async def _await_output(self, progress: Progress, name: str) -> None:
         command, task = self._following[progress.command]
-        deadline = time.monotonic() + _SLOWEST * progress.seconds + self._queue
+        patience = _Patience(self._heir, _SLOWEST * progress.seconds + self._queue)
         for (stream, output), was in zip(command._output.items(), progress.outputs, strict=True):
-            while len(output) < was[0] and not task.done() and time.monotonic() < deadline:
+            while len(output) < was[0] and not task.done() and not await patience.is_up():
                 await asyncio.wait([task], timeout=0.01)
             if task.done() and isinstance(fault := task.exception(), Interrupted | SandboxLost | Unavailable):
                 raise fault
@@ -322,11 +336,9 @@ class _Replay:
 
     async def _await_end(self, ending: Ending, name: str) -> None:
         command, task = self._following[ending.command]
-        patience = _SLOWEST * ending.seconds + max(self._queue, QUEUE)
-        looks_left = _LOOKS
-        while not (await asyncio.wait([task], timeout=patience / _LOOKS))[0]:
-            looks_left = _LOOKS if (await self._heir.info()).state == "paused" else looks_left - 1
-            if not looks_left:
+        patience = _Patience(self._heir, _SLOWEST * ending.seconds + max(self._queue, QUEUE))
+        while not (await asyncio.wait([task], timeout=patience.step))[0]:
+            if await patience.is_up():
                 raise Diverged(f"the replay of {name} has not ended")
         try:
             await task
