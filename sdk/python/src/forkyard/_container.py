@@ -206,6 +206,11 @@ class Trial:
         now = time.monotonic()
         self._start_seconds, self._timed_from = now - self._timed_from, now
 
+    def begin_step(self) -> None:
+        """Says that an agent's time limit begins now, so that no earlier wait excuses it."""
+        if not self._was_cancelled:  # or else an earlier one has yet to be judged
+            self._begin_timing()
+
     def count_start(self) -> None:
         """Says that a time limit of the framework was already running while the sandbox started."""
         self._delays.routine += self._start_seconds

@@ -200,6 +200,8 @@ class ForkyardEnvironment(BaseEnvironment):
         was_verifying = self._is_verifying
         phases = _callers_in("harbor.trial.")
         self._is_verifying |= bool(phases) and _AGENT_PHASES.isdisjoint(phases)
+        if self._trial and "_run_agent_phase" in phases:
+            self._trial.begin_step()
         try:
             with super().with_default_user(user):
                 yield
