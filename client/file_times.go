@@ -14,23 +14,29 @@ import (
 // replayTimes has when each call of a replay had first begun, and when it began again, in order.
 type replayTimes []replayTime
 
-type replayTime struct{ first, again time.Time }
-
-// with adds a call that begins again now.
-func (times replayTimes) with(first time.Time) replayTimes {
-	return append(times, replayTime{first, time.Now()})
+type replayTime struct {
+	first, again time.Time
+	// waited is how long the replay had waited before it.
+	waited time.Duration
 }
 
-// later gives a time from among the lost calls, or since, that at which the next of them began again.
+// with adds a call that begins again now, after a wait since last.
+func (times replayTimes) with(first, last time.Time) replayTimes {
+	return append(times, replayTime{first, time.Now(), time.Since(last)})
+}
+
+// later presses the times between two lost calls, in their order, into the wait before the second began again.
 func (times replayTimes) later(at time.Time) time.Time {
 	if len(times) == 0 || !at.After(times[0].first) || !at.Before(times[len(times)-1].again) {
 		return at
 	}
 	next := slices.IndexFunc(times, func(call replayTime) bool { return !call.first.Before(at) })
 	if next < 0 {
-		next = len(times) - 1
+		return times[len(times)-1].again
 	}
-	return times[next].again
+	call := times[next]
+	scale := min(call.waited.Seconds()/call.first.Sub(times[next-1].first).Seconds(), 1)
+	return call.again.Add(-time.Duration(float64(call.first.Sub(at)) * scale))
 }
 
 // retime returns an archive with the times that those replays give it.

@@ -130,7 +130,7 @@ func replay(ctx context.Context, heir *Sandbox, lost *losses, queue time.Duratio
 		if err := awaitJobs(ctx, heir, cmp.Or(last, began), min(call.gap, max(queue, defaultQueue))); err != nil {
 			return err
 		}
-		times = times.with(call.start)
+		times = times.with(call.start, last)
 		last, heir.replays = time.Now(), []replayTimes{times}
 		var err error
 		if req, ok := call.req.(*api.ExecRequest); !ok {
@@ -154,7 +154,7 @@ func replay(ctx context.Context, heir *Sandbox, lost *losses, queue time.Duratio
 	keepApart(last, lost.idle)
 	err := awaitJobs(ctx, heir, cmp.Or(last, began), min(cmp.Or(lost.lastGap, lost.idle), max(queue, defaultQueue)))
 	if len(times) > 0 {
-		heir.replays = []replayTimes{times.with(time.Now())}
+		heir.replays = []replayTimes{times.with(time.Now(), last)}
 	}
 	return err
 }

@@ -101,7 +101,7 @@ func (c checked) Write(data []byte) (int, error) {
 func (c checked) Read(buffer []byte) (int, error) {
 	n, err := c.forwarded.Read(buffer)
 	if err == nil || errors.Is(err, io.EOF) {
-		if verdict := c.watch.CheckAnswer(); verdict != nil {
+		if verdict := c.watch.CheckAnswer(err != nil); verdict != nil {
 			return 0, verdict
 		}
 	}

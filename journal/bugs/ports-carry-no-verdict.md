@@ -9,6 +9,8 @@
 **Fix.** `docker-proxy` and E2B's ports ask for `PortChecks`. Before the host passes on any of the program's bytes, or their end, it looks for a fault since the request began, for a harmed job,
 and for a container also for a default limit. Any of them fails every open connection, or else the next one. The flag on harmed jobs stays for the next command. `forward` asks for no checks, and a pause is no fault.
 
+The end of an idle connection does not count as telling anybody, as a client's pool drops it quietly (VCL-3, found by the check of 36cb4229).
+
 **Other ways.** The proxy could ask for the sandbox's state before each answer, which costs a round trip and leaves a gap. An account of lost time for each connection, as a command has,
 would have made an idle connection count as a running command.
 

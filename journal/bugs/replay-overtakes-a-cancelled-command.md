@@ -47,6 +47,7 @@ A caller started `sleep 2; printf a >>/log`, slept, and appended `b`. The replay
 | **Repeat it while a program has work, or a timer in it** | Taken. The host already asks that for a job that it has displaced, and `Target.await_jobs_us` lets a listing of commands wait for it. |
 
 **Cost.** Beside a server with a periodic timer, a replay repeats each wait for up to `queue` or a minute. A host of 0.3.0 does not wait.
+Nor does a sandbox with `still_between_calls`. At first it did, which gave a parked job time that it had never had (VCL-2, found by the check of 36cb4229).
 
 **Tests.** `test_replay_of_jobs.py` and `TestAReplayKeepsCallsAndJobsInOrder`.
 

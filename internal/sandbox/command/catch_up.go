@@ -79,7 +79,11 @@ func (t *Table) CatchUp(ctx context.Context) error {
 }
 
 // AwaitJobs returns once t's programs have had that much time, or have nothing left to do in it.
+// Those that may be suspended between calls get none, as they may have had none.
 func AwaitJobs(ctx context.Context, t *Table, atMost time.Duration) error {
+	if t.Spec.GetStillBetweenCalls() {
+		return nil
+	}
 	return t.Sandbox.Call(ctx, func(ctx context.Context) error {
 		wait := debt{owed: atMost, sinceNs: t.now()}
 		for left := atMost; left > 0; left = wait.left(t.now()) {

@@ -24,7 +24,7 @@ type PortWatch struct {
 	checks *api.PortChecks
 	// told is as of the connection's start, so that every open connection hears of a fault.
 	told portNews
-	// asked is when the latest request began, and answered says that the program has spoken since.
+	// asked is when the latest request began, and answered says that the program has spoken since, or that there has been none.
 	asked    atomic.Pointer[time.Time]
 	answered atomic.Bool
 }
@@ -35,6 +35,7 @@ func WatchPort(t *Table, checks *api.PortChecks) *PortWatch {
 	defer t.mu.Unlock()
 	w := &PortWatch{table: t, checks: checks, told: t.toldPorts}
 	w.asked.Store(new(time.Now()))
+	w.answered.Store(true)
 	return w
 }
 
@@ -46,11 +47,11 @@ func (w *PortWatch) NoteRequest() {
 }
 
 // CheckAnswer comes before the program's data, or the end of that, is passed on.
-func (w *PortWatch) CheckAnswer() error {
+func (w *PortWatch) CheckAnswer(isEnd bool) error {
 	t := w.table
 	t.Sandbox.ReviewStandstill()
 	fault := t.Stalls.InterruptionSince(*w.asked.Load())
-	w.answered.Store(true)
+	isIdle := w.answered.Swap(true) && isEnd // a client's pool drops such a connection quietly
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	t.reviewHarmLocked()
@@ -67,7 +68,7 @@ func (w *PortWatch) CheckAnswer() error {
 		_, news.diskWasFull = t.Sandbox.DiskIsFull()
 	}
 	err := w.verdict(fault, news)
-	if err != nil {
+	if err != nil && !isIdle {
 		t.toldPorts = news
 	}
 	return err

@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import http.client
 import os
+import socket
 import time
 import uuid
 from urllib.parse import urlsplit
@@ -15,7 +16,7 @@ from hosts import daemon_of
 from test_docker import docker_host  # noqa: F401
 from test_docker_ports import fetch, proxy  # noqa: F401
 
-from forkyard import AsyncClient, Client
+from forkyard import AsyncClient, Client, OutOfMemory
 
 # ruff: noqa: F811
 pytestmark = pytest.mark.known
@@ -75,6 +76,19 @@ def test_a_kill_at_a_default_limit_reaches_a_published_port(proxy):
         assert post(port, "true").getresponse().reason == "0"
     with serving(proxy, mem_limit="100m") as (_, port):
         assert post(port, GROW).getresponse().reason == "137"
+
+
+def test_the_end_of_an_idle_connection_uses_up_no_verdict(proxy):
+    """VCL-3."""
+    with serving(proxy) as (made, port), Client() as yard:
+        with socket.create_connection(("127.0.0.1", port)) as idle:
+            with contextlib.suppress(OutOfMemory):
+                yard.sandbox(made.id).exec(GROW)
+            idle.shutdown(socket.SHUT_WR)  # so the server closes it
+            with contextlib.suppress(ConnectionError):
+                idle.recv(1)
+        with pytest.raises(ConnectionError):
+            post(port, "true").getresponse()
 
 
 def test_a_fault_reaches_a_published_port(cluster, proxy):

@@ -44,6 +44,15 @@ async def test_a_replay_waits_for_a_job_that_the_save_has_caught(box, whose):
     assert log == "ab", f"its log: {log}"
 
 
+# VCL-2
+async def test_a_replay_gives_no_time_to_a_job_that_may_have_had_none(yard, labels):
+    box = await yard.create("base", labels=labels, still_between_calls=True)
+    await box.exec("while sleep 0.1; do :; done >&- 2>&- &")
+    await box.exec("true")
+    box._history._calls[-1].gap = 600
+    await asyncio.wait_for(box.recover(replay=True, queue=600), 60)
+
+
 async def test_a_replay_does_not_wait_for_an_idle_server(box):
     await box.exec("sleep 9999 >&- 2>&- &")
     await box.exec("true")
@@ -79,6 +88,8 @@ async def test_a_replay_keeps_an_upload_newer_than_what_was_built_before_it(box,
     os.utime(tmp_path / "old", (5, 5))
     await box.exec("touch /built")
     await asyncio.sleep(0.1)
+    (tmp_path / "stale").touch()  # VCL-1
+    await asyncio.sleep(0.1)
     (tmp_path / large).write_bytes(data := os.urandom(3 << 20))
     if uploaded == "before the loss":
         await box.upload(tmp_path, "/source")
@@ -86,7 +97,9 @@ async def test_a_replay_keeps_an_upload_newer_than_what_was_built_before_it(box,
         box = await box.recover(replay=True)
     if uploaded == "after the recovery":
         await box.upload(tmp_path, "/source")
-    assert (await box.exec("[ /source/large* -nt /built ] && stat -c %Y /source/old")).stdout == "5\n"
+    want = ["/buil", "stale", "large", "5"]
+    assert (await box.exec("cd /source; ls -tr /built stale large* | cut -c-5; stat -c %Y old")).stdout.split() == want
+    assert (await box.exec("[ /source/large* -nt /source/stale ]")).exit_code == 0
     assert await box.read(f"/source/{large}") == data
 
 

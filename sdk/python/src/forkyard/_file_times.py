@@ -11,15 +11,20 @@ from decimal import Decimal
 
 from . import _wire
 
-#: When each call of a replay had first begun, and when it began again, in nanoseconds on the wall clock and in order.
-Replayed = list[tuple[int, int]]
+#: For each call of a replay, in order: when it had first begun and when it began again, on the wall clock, and for how
+#: long the replay had waited before that. All are in nanoseconds.
+Replayed = list[tuple[int, int, int]]
 
 
 def _later(ns: int, replay: Replayed) -> int:
-    """A time from among the lost calls, or since, becomes that at which the next of them began again."""
+    """The times between two lost calls are pressed, in their order, into the wait before the second began again."""
     if not replay or not replay[0][0] < ns < replay[-1][1]:
         return ns
-    return replay[min(bisect.bisect_left(replay, (ns, 0)), len(replay) - 1)][1]
+    if (i := bisect.bisect_left(replay, (ns, 0, 0))) == len(replay):
+        return replay[-1][1]
+    first, again, waited = replay[i]
+    whole = first - replay[i - 1][0]
+    return again - (first - ns) * min(waited, whole) // whole
 
 
 def retime(tar: str, replays: Sequence[Replayed]) -> str:

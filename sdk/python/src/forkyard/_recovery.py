@@ -246,7 +246,8 @@ class _Replay:
                 # Python's bytecode goes by whole seconds, so files must not get closer times than they had.
                 await _sleep_until(last + min(call.gap if call else idle, _NEXT_SECOND))
                 await self._await_jobs(last or began, call.gap if call else losses.last_gap or idle)
-                times.append((call.wall_ns if call else time.time_ns(), time.time_ns()))
+                again = time.time_ns()
+                times.append((call.wall_ns if call else again, again, int((time.monotonic() - last) * 1e9)))
                 if call:
                     await self._make(call)
                     last = time.monotonic()
