@@ -111,6 +111,8 @@ type queue struct {
 	// slots is what commands have of those, and starting counts the sandboxes that have been granted and do not run yet.
 	slots    slotUse
 	starting int
+	// largestReservation is the most cores that one sandbox had reserved at the last sample.
+	largestReservation float64
 	// These have the families and the texts of the long commands that compute.
 	slowFamilies map[string]bool
 	slowTexts    map[uint64]bool

@@ -31,8 +31,11 @@ func (p *Policy) waitsForReservation(r *request, ahead bool) bool {
 	return ahead || int(math.Round(p.queue.slots.bounded))+p.owed(r) > max(p.sample.Cores, 1)
 }
 
-// allReserved says that a bounded command which started now would be interrupted, and so would those that run.
-func (s *slotUse) allReserved(cores int) bool { return int(math.Round(s.bounded)) >= max(cores, 1) }
+// wouldInterrupt says that the reservations leave a bounded command too few cores, if it uses as many as the largest of them has.
+func (q *queue) wouldInterrupt(r *request, cores int) bool {
+	uses := max(min(int(math.Round(q.largestReservation)), r.CPUs), 1)
+	return r.Bounded && int(math.Round(q.slots.bounded))+uses > max(cores, 1)
+}
 
 // reserved is how many cores a sandbox keeps from other bounded commands. The raised weight is the whole sandbox's.
 func (p *Policy) reserved(now time.Duration, h *slotHistory) (cores float64) {

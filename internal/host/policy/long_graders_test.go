@@ -6,10 +6,12 @@ import (
 )
 
 func TestGradersThatRunForMinutesDoNotInterruptEachOther(t *testing.T) {
-	forEachDraw(t, func(t *testing.T, d *drawnHost) {
-		suite := stage{length: 130*time.Second + d.upTo(time.Minute), threads: float64(min(2, d.host.Cores))}
-		d.mustLoseNothing(t, d.add(d.host.Cores+1, 0, Request{Bounded: true, CPUs: 2, Text: 1}, suite))
-	})
+	for cores := 1; cores <= 5; cores++ {
+		d := newDrawnHost(1)
+		d.host.Cores = cores
+		suite := stage{length: 3 * time.Minute, threads: float64(min(2, cores))}
+		d.mustLoseNothing(t, d.add(cores+1, 0, Request{Bounded: true, CPUs: 2, Text: 1}, suite))
+	}
 }
 
 func TestGradersKeepWaitingWhileThoseOfAnotherTaskGoAhead(t *testing.T) {

@@ -203,11 +203,12 @@ func (p *Policy) settleSlots(elapsed time.Duration) {
 	for _, r := range slow {
 		q.slowFamilies[r.Family], q.slowTexts[r.Text] = true, r.Text != 0
 	}
-	q.slots = slotUse{}
+	q.slots, q.largestReservation = slotUse{}, 0
 	for i := range p.sample.Sandboxes {
 		h := &p.history[p.sample.Sandboxes[i].ID].slots
 		h.use = slotUse{}
 		p.countSlots(now, h)
+		q.largestReservation = max(q.largestReservation, h.use.bounded)
 	}
 }
 

@@ -36,7 +36,7 @@ func (p *Policy) overdue(now time.Duration) (oldest *request) {
 		if now-r.movedAt < p.patience() || r.Kind != Command || r.why == Pausing || r.why == PinnedMemory {
 			continue
 		}
-		if r.Bounded && p.queue.slots.allReserved(p.sample.Cores) {
+		if p.queue.wouldInterrupt(r, p.sample.Cores) {
 			continue
 		}
 		if now-r.movedAt >= p.patienceOf(r) && (oldest == nil || r.askedAt < oldest.askedAt) {
