@@ -70,9 +70,9 @@ func (d *Disk) CloneAs(ctx context.Context, name, original string, data snapshot
 	return d.clone(ctx, d.upper, name, int(file.Fd()), data, func() (int, error) { return unix.Open(original, unix.O_PATH|unix.O_CLOEXEC, 0) })
 }
 
-// AfterALimitedDevice offers the pool a new device with a limit on dirty pages, as a daemon that dies leaves one. It returns the
-// limit of the next layer's device. Others take the lowest that is free, so this one has a high number.
-func (d *Disk) AfterALimitedDevice() (strictLimit []byte, err error) {
+// AfterALimitedDevice offers the pool a new device with a limit on dirty pages and a short queue, as a daemon that dies leaves one.
+// It returns a setting of the next layer's device. Others take the lowest that is free, so this one has a high number.
+func (d *Disk) AfterALimitedDevice(setting string) (value []byte, err error) {
 	control, err := unix.Open("/dev/loop-control", unix.O_RDWR|unix.O_CLOEXEC, 0)
 	if err != nil {
 		return nil, err
@@ -88,6 +88,9 @@ func (d *Disk) AfterALimitedDevice() (strictLimit []byte, err error) {
 		_ = unix.IoctlSetInt(control, unix.LOOP_CTL_REMOVE, number) // or else it is one more free device
 	}()
 	left.limitDirty(true)
+	if err := os.WriteFile("/sys/block/"+left.device+"/queue/nr_requests", []byte(shortQueue["nr_requests"]), 0); err != nil {
+		return nil, err
+	}
 	for len(leftLoops) > 0 {
 		<-leftLoops
 	}
@@ -96,6 +99,6 @@ func (d *Disk) AfterALimitedDevice() (strictLimit []byte, err error) {
 	if err != nil {
 		return nil, err
 	}
-	strictLimit, err = os.ReadFile(next.dirtyKnob("strict_limit"))
-	return strictLimit, errors.Join(err, next.close())
+	value, err = os.ReadFile("/sys/block/" + next.device + "/" + setting)
+	return value, errors.Join(err, next.close())
 }

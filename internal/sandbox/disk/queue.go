@@ -4,6 +4,8 @@ import (
 	"os"
 	"sync"
 	"sync/atomic"
+
+	"golang.org/x/sys/unix"
 )
 
 // The host's disk serves requests in the order of their arrival, and is no faster for having many. A loop device
@@ -51,6 +53,22 @@ func (q *queue) restore() {
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	for path, was := range q.was {
-		_ = os.WriteFile(path, was, 0) // a short queue does the next user little harm
+		_ = os.WriteFile(path, was, 0) // the next user that needs a long queue looks at it
+	}
+}
+
+// dropLeftQueue is for a served image's device. Its last user may have died while its queue was short, and the image server
+// could then never see enough reads waiting to call it crowded. Like shortening, it fails only where /sys is read-only.
+func dropLeftQueue(device string) {
+	const usual = "128"
+	path := "/sys/block/" + device + "/queue/nr_requests"
+	fd, err := unix.Open(path, unix.O_RDONLY|unix.O_CLOEXEC, 0)
+	if err != nil {
+		return
+	}
+	defer closeFD(fd)
+	var now [8]byte
+	if n, err := unix.Read(fd, now[:]); err == nil && string(now[:n]) == shortQueue["nr_requests"]+"\n" {
+		_ = os.WriteFile(path, []byte(usual), 0)
 	}
 }

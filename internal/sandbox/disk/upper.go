@@ -83,6 +83,9 @@ func (p *Pool) newUpper(t *template) (_ *upper, err error) {
 	u.mount, u.device = mount, device
 	u.number = unix.Major(node.Rdev)<<minorBits | unix.Minor(node.Rdev)
 	u.dropLeftLimit()
+	if u.served != nil {
+		dropLeftQueue(device)
+	}
 	// Keeping to one group's bitmaps saves memory, and no more than that if it fails.
 	_ = u.tune("mb_prefetch", 1)
 	if err := u.tune("reserved_clusters", uint64(t.shape.extentReserve()/blockSize)); err != nil { // as where /sys is read-only
