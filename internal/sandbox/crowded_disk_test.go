@@ -18,6 +18,7 @@ import (
 )
 
 // crowdTheDisk waits for a byte in /go. It then writes a file, reads a clone from more threads than its device has requests, and writes on.
+// It says so on its output, as a write to that disk may then have to wait for a request.
 const crowdTheDisk = `python3 -c 'import os, threading, time
 db, out, flag = (os.open(name, os.O_RDWR | os.O_CREAT) for name in ("/db", "/out", "/go"))
 os.posix_fadvise(db, 0, 0, os.POSIX_FADV_RANDOM)
@@ -30,7 +31,7 @@ for i in range(40, 190): threading.Thread(target=read, args=(i,)).start()
 open("/ready", "w").close()
 while not os.pread(flag, 1, 0): time.sleep(0.01)
 for i in range(64): os.write(out, piece)
-go.set(); time.sleep(1); os.pwrite(flag, b"!", 1)
+go.set(); time.sleep(1); os.write(1, b"!")
 for i in range(200): os.write(out, piece)'`
 
 // On cgroup v1 a process that meets a limit waits for any page beneath it that is being written back.
@@ -47,6 +48,8 @@ func TestReadsOfAClonesOriginalHoldUpNoneOfTheHostsProcesses(t *testing.T) {
 	b := host.start(t, parent.snapshot(), Options{Child: true})
 	b.must(&api.ExecRequest{Target: key("reader"), Background: true, Script: crowdTheDisk})
 	b.sh("until [ -e /ready ]; do sleep 0.01; done")
+	said := &result{}
+	go func() { _ = b.commands.Attach(t.Context(), &api.AttachRequest{Command: "reader"}, said.take) }() // it ends with the test
 	flag, err := unix.Openat(int(b.Disks.root.Fd()), "go", unix.O_WRONLY|unix.O_CLOEXEC, 0)
 	check(t, err)
 	defer unix.Close(flag)
@@ -55,12 +58,7 @@ func TestReadsOfAClonesOriginalHoldUpNoneOfTheHostsProcesses(t *testing.T) {
 	defer func() { check(t, unix.Kill(y.env.ServerPID, unix.SIGCONT)) }()
 	_, err = unix.Write(flag, []byte{1})
 	check(t, err)
-	size := func(fd int) int64 {
-		var st unix.Stat_t
-		check(t, unix.Fstat(fd, &st))
-		return st.Size
-	}
-	eventually(t, "the readers have begun", func() bool { return size(flag) == 2 })
+	eventually(t, "the readers have begun", func() bool { return said.out() == "!" })
 
 	// It needs more than those pages leave of the limit.
 	service := exec.Command("sh", "-c", "read line; exec dd if=/dev/zero of=/dev/null bs=160M count=1")
