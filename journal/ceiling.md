@@ -47,7 +47,7 @@ accepts and ignores.
 The cause was not proved. The guard set its quota before it froze anything, and counted its sleep from after that. At that load, setting a quota took 14 ms at p99 and 30 at worst, in 240 tries, of the 50 that the guard allows for.
 It now freezes first, and counts its sleep from the reading. A guard that gets no core for longer than 50 ms is late all the same.
 
-**That is MEM-15, and it is open.** Seven programs that each fill 96 MiB take a ceiling of 512 MiB to its freeze in a quarter of a second. We stopped the daemon once for 300 ms on the way, on five cores, one run each:
+**That is MEM-15, and it is open** (`test_open_memory.py`, which stops the daemon for 3 s). Seven programs that each fill 96 MiB take a ceiling of 512 MiB to its freeze in a quarter of a second. We stopped the daemon once for 300 ms on the way, on five cores, one run each:
 
 | Stopped at, MiB | 100 | 200 | 300 | 380 | 440 | Never |
 |---|---|---|---|---|---|---|

@@ -391,10 +391,10 @@ so `main` had the same build, and either could fail first. `db` now has an image
 The cause and the fix are [with CLI-1](bugs/timeouts-of-harmed-commands.md).
 
 **`test_a_pause_that_finds_a_recovered_sandbox_leaves_those_that_were_resumed` hung in `recover`.** The gateway's goroutines showed its first call to the new sandbox waiting for a hold: the pause had got there first.
-A recovery is meant to wait for the resume then, and the test made none. It and the two tests of LEA-7 now recover in the background, check the same, resume, and require that the recovery succeeds. Nobody else has checked that change.
+A recovery is meant to wait for the resume then, and the test made none. It and the two tests of LEA-7 now recover in the background, check the same, resume, and require that the recovery succeeds. An independent reader found all three at least as strict.
 
 **`test_workers_that_are_forked_after_an_offload_can_sleep` lost 1.3 s to its workers' copies,** on shared cores at a load of 100. A parent has [a second to get its memory back](bugs/offload-multiplies-workers.md#sharing-again),
-so we infer that it had too little CPU for that. It and its siblings now have cores of their own. The product still has that weakness (HO-7), and we have not excluded that the fixes since 8c5bf625 made it likelier.
+so we infer that it had too little CPU for that. It and its siblings now have cores of their own. The product still has that weakness (HO-7), and [8c5bf625 has it too](bugs/offload-multiplies-workers.md#on-crowded-cores).
 
 ## An order of tests that failed
 After `test_a_wait_for_a_harmed_job_is_no_timeout`, a later test of E2B in the same process could not connect to its gateway. We inferred that E2B's threads stayed in the first test's network namespace.
@@ -407,3 +407,19 @@ The run took 41 minutes, with 16% of the CPU stolen and a load of up to 250.
 
 **`test_a_job_that_is_busy_while_its_host_is_shut_down_is_not_scored` did not get 3 s of CPU in 10 s,** and nor did its control, which has no fault. It shared two cores with three other lanes, as its recorded peak of 1.2 cores was just within the bound.
 Now any test whose peak is over 0.8 of a core has cores of its own, which moves 158 tests, and at most three lanes share two cores.
+
+## Repeating the tests that are new since 8c5bf625
+Most new unit tests ran 18 times under the race detector, six copies at once on four busy cores. Those of the SDK ran twice under `make stress`, and those of `internal/sandbox` twice beside that. No limit has changed.
+
+| Test | How often | Cause | Cure |
+|---|---|---|---|
+| `TestAResendCostsMCPsStandingStream…` hung | 7 of about 100 | The test's. Its server timed the second keep-alive from its own flush, and the proxy from when it had sent the first. | The server waits for the first: 0 of 192. |
+| `TestDeadlinesStopWhileAConnectionIsNotAnswered` had a data race | 5 of 18, and in CI on 5d4a079e | The test's. It set a field after the table had started. | It takes the table's lock: 0 of 60. |
+| `TestReadsOfAClonesOriginal…`: the host's process still waited | About 1 in 15 | The system's: [a loop device's short queue](bugs/clone-reads-block-write-back.md). We first blamed the crowded cores, and then a sleep in the test. | The system was fixed. |
+| The same test: its readers never began | About 1 in 25 | The test's, inferred. Its program said so by a write to the disk that it had just jammed. Such a write by the test itself was seen to wait for a request. | It says so on its output. |
+| `TestRolesStartBesideAFullEtcd…` | Once, in CI on 5d4a079e | [Both the system's and the test's](bugs/start-at-nospace.md#when-the-announcement-raises-the-alarm). | Both were changed. |
+
+Reading found two more kinds, neither of which was seen to fail. `SIGSTOP` is not in force when `kill` returns, so twelve cases whose next call must find a process stopped now wait for that (`proctest.Stop`).
+And 46 older tests of the SDK must get something done within a few seconds, or want a timeout scored, so they now have cores of their own.
+
+`TestCounts` failed on 5d4a079e beside other work, at a load of 135, where it took 419 s in place of about 130. A snapshot made 2.2 requests to etcd, and may make 2.1. It is meant for a quiet machine, and is unchanged.

@@ -16,6 +16,9 @@ and on v1 the sandboxes' hard limit is doubled, for the pages that are dirty alr
 A loop device keeps that limit when its daemon dies, and the first form of this fix left it for the next user (XDI-1, found by the check of b763370d). Each new layer now looks for it and drops it,
 in three system calls (`TestADeviceKeepsNoLimitThatADeadDaemonLeft`). So does a salvage. If neither follows, another program that takes the device keeps the limit, which slows its writes and fails none.
 
+A device also keeps the queue of four requests that [a heavy writer](../hogs.md) gets, and 50 of one machine's 1,210 had it. A disk with clones that took such a device never had 64 reads waiting, so none of this happened.
+Repeating the test below on e9b005e9 found that. Such a disk now restores the usual length, which costs its start three system calls (`TestADiskWithClonesKeepsNoShortQueueThatADeadDaemonLeft`).
+
 **Cost.** For that time the host's processes and its sandboxes may together hold more page cache than `--memory`, and sandboxes with clones write more slowly.
 
 **What is left.** All of it is on cgroup v1.

@@ -49,3 +49,14 @@ Later children inherit those pages. That happens once for each offload, only for
 Eight readers of 64 MiB now take 264 MiB with their parent, in place of nine copies. The third child is already on its way when the stop comes.
 The test that sleeps failed just before the change, and has lost its mark: it passed in three runs at once that shared two cores.
 Three tests need copies that do not fit. Their readers are now grandchildren, which still get one each; the sizes and limits are as they were.
+
+## On crowded cores
+The test that sleeps failed once in CI, so we ran its program on 8c5bf625 and on 8e725301 in turn, 35 times each, on two cores that other tests and a busy loop used too.
+
+| | Median time lost to the host, in the last 25 | The most | Interrupted for copies | For a slow offload |
+|---|---|---|---|---|
+| 8c5bf625 | 0.32 s | 2.3 s | 1 | 0 |
+| 8e725301 | 0.17 s | 2.7 s | 2 | 1 |
+
+So the fixes between them have not measurably worsened it. The last column is new: the program polls while it is offloaded, and [a long offload now says so](offload-stops-a-job.md).
+`test_the_first_workers_that_are_forked_after_an_offload_share_their_memory` counts the copies, and is expected to fail.

@@ -27,4 +27,5 @@ So a gateway never started if its own was the first, as after an operator has di
 
 **Fix.** It asks again after each 5 s in which etcd has not taken the announcement. That costs nothing otherwise.
 
-**Test.** `TestAGatewayStartsThoughItsFirstWriteRaisesEtcdsAlarm`.
+**Test.** `TestAGatewayStartsThoughItsFirstWriteRaisesEtcdsAlarm` failed without the fix. The older test raised the quota from 8 MiB to 9, but etcd measures its file only at each commit, and in 40 tries that reached 7.8 to 8.6 MiB.
+We infer that it passed 9 in CI: with a quota of the file's size, that test fails in the same way. Its second quota is now at least half a MiB above the file.
