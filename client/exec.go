@@ -237,6 +237,7 @@ func (s *Sandbox) follow(ctx context.Context, target *api.Target, command string
 	end := seen(false)
 	end.code, end.stdout, end.stderr = result.Exit.Code, stdout.sum.final(), stderr.sum.final()
 	end.ran = time.Duration(result.Exit.GetTiming().GetRunUs()) * time.Microsecond
+	end.saved = result.Exit.Snapshot.GetDigest()
 	return result, s.history.end(call, &end, err)
 }
 

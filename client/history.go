@@ -95,6 +95,8 @@ type progress struct {
 	ended, trusted bool
 	code           int32
 	ran            time.Duration
+	// saved is the digest of the snapshot that was taken at its end, if any.
+	saved string
 	// These are of one that has not. givenUp says that its caller was waiting for the end, so that its output does not tell how far it had got.
 	givenUp     bool
 	from, until time.Time
@@ -163,7 +165,7 @@ func (h *history) noteCount(digest string) {
 	if h != nil {
 		h.mu.Lock()
 		defer h.mu.Unlock()
-		h.knowsCount, h.digest = true, digest
+		h.knowsCount, h.digest, h.changedAt = true, digest, time.Now()
 	}
 }
 
@@ -314,7 +316,7 @@ func (h *history) end(c *pastCall, seen *progress, err error) error {
 	if seen != nil {
 		seen.at, seen.ended, seen.trusted = h.tick(), true, !isFault(err)
 		h.addSeen(*seen)
-		h.changedAt = time.Now()
+		h.changedAt, h.digest = time.Now(), cmp.Or(seen.saved, h.digest)
 	}
 	return err
 }

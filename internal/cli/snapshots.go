@@ -115,7 +115,7 @@ const labelOrigin = "forkyard.origin-of"
 
 // originOf returns the snapshot or the image that a subject came from. If that is gone, a sandbox has it until its first save.
 // Comparing the sandbox saves it, so it is then kept as a snapshot for an hour.
-func (s *session) originOf(ctx context.Context, of subject) (string, error) {
+func (s *session) originOf(ctx context.Context, of subject) (_ string, err error) {
 	box, snap := of.sandbox, of.snapshot
 	origin := cmp.Or(box.GetParent(), snap.GetParent(), box.GetSpec().GetImage(), snap.GetSpec().GetImage())
 	gone := s.checkNotReplaced(ctx, origin, box, snap)
@@ -125,6 +125,11 @@ func (s *session) originOf(ctx context.Context, of subject) (string, error) {
 	if box == nil || api.KindOf(gone) != api.NotFound && api.KindOf(gone) != api.Invalid {
 		return origin, gone
 	}
+	defer func() {
+		if err == nil {
+			s.remark("What the sandbox came from, %s, is gone, so these are the changes since it started. They leave out what --files and --mount gave it.", origin)
+		}
+	}()
 	labels := map[string]string{labelOrigin: box.Id}
 	kept, err := s.ListSnapshots(ctx, labels)
 	if err != nil {

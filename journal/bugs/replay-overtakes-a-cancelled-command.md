@@ -48,10 +48,11 @@ A caller started `sleep 2; printf a >>/log`, slept, and appended `b`. The replay
 
 **Cost.** Beside a server with a periodic timer, a replay repeats each wait for up to `queue` or a minute. A host of 0.3.0 does not wait.
 Nor does a sandbox with `still_between_calls`. At first it did, which gave a parked job time that it had never had (VCL-2, found by the check of 36cb4229).
+The same check found that the first wait reached back over a rollback (VCL-6), and that one which began at a command's own snapshot was skipped (VCL-7). Both are fixed.
 
 **Tests.** `test_replay_of_jobs.py` and `TestAReplayKeepsCallsAndJobsInOrder`.
 
 ## What is left
 Waiting as long proves nothing, so a job that is slower in the replay can still be overtaken. So can one that the caller had slept for longer than `queue` and a minute.
-The wait in which a pause or another's save fell is not repeated, as the client does not know how much of it came after the save.
+The first wait after a pause or another's save is not repeated, as the client does not know how much of it came after the save.
 `test_a_replay_waits_for_a_job_that_the_save_has_caught` is expected to fail for that.

@@ -11,6 +11,6 @@ Older files keep theirs. A further recovery inherits these notes.
 
 **A wrong start.** At first all such files got the time at which that call began again. A source and its older target then tied, and `make` kept the target (VCL-1, found by the check of 36cb4229).
 
-**Cost.** A recovered handle writes each upload's archive twice. Another handle of the same sandbox has no such notes.
+**Cost.** A command that prints such a file's time now makes a replay `Diverged` (VCL-5), as one that prints any other file's time does. A recovered handle writes each upload's archive twice. Another handle of the same sandbox has no such notes.
 
 **Test.** `test_a_replay_keeps_an_upload_newer_than_what_was_built_before_it`, and a case of `TestAReplayKeepsCallsAndJobsInOrder`.

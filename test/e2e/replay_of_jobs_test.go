@@ -19,13 +19,14 @@ func TestAReplayKeepsCallsAndJobsInOrder(t *testing.T) {
 
 	// CF-3
 	t.Run("WaitsForAJobThatItsCallerHadSleptFor", func(t *testing.T) {
-		unsaved, saved := create(t), create(t)
-		for _, box := range []*client.Sandbox{unsaved, saved} {
-			sh(t, box, "(sleep 2; printf a >>/log) >&- 2>&- &")
+		boxes := []*client.Sandbox{create(t), create(t), create(t)}
+		for i, box := range boxes {
+			job := &api.ExecRequest{Script: "(sleep 2; printf a >>/log) >&- 2>&- &", Snapshot: i == 0} // VCL-7
+			must(box.Exec(t.Context(), job, client.Output{}))(t)
 		}
-		must(saved.Snapshot(t.Context()))(t)
+		must(boxes[2].Snapshot(t.Context()))(t)
 		time.Sleep(6 * time.Second)
-		for i, box := range []*client.Sandbox{unsaved, saved} {
+		for i, box := range boxes {
 			for { // through another handle, so that this one sees nothing of the job
 				if _, err := c.Sandbox(box.ID).Stat(t.Context(), "/log"); api.KindOf(err) != api.NotFound {
 					break

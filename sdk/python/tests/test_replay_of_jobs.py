@@ -31,17 +31,33 @@ async def test_a_replay_waits_for_a_job_that_its_caller_had_slept_for(box, then)
 
 
 @pytest.mark.parametrize(
-    "whose", ["its own", pytest.param("another's", marks=[pytest.mark.known, pytest.mark.bug("CF-3", "its log: ba")])]
+    "whose",
+    [
+        "its own",
+        "a command's",
+        pytest.param("another's", marks=[pytest.mark.known, pytest.mark.bug("CF-3", "its log: ba")]),
+    ],
 )
 async def test_a_replay_waits_for_a_job_that_the_save_has_caught(box, whose):
-    await box.exec("(sleep 3; printf a >>/log) >&- 2>&- &")
+    await box.exec("(sleep 3; printf a >>/log) >&- 2>&- &", snapshot=whose == "a command's")  # VCL-7
     async with AsyncClient() as other:
-        await (box if whose == "its own" else other.sandbox(box.id)).snapshot()
+        if whose != "a command's":
+            await (box if whose == "its own" else other.sandbox(box.id)).snapshot()
     await sleep_for_the_job(box)
     await box.exec("printf b >>/log")
     heir = await box.recover(replay=True)
     log = (await heir.exec("until grep -q a /log; do sleep 0.05; done; cat /log")).stdout
     assert log == "ab", f"its log: {log}"
+
+
+# VCL-6
+async def test_a_replay_repeats_no_wait_from_before_a_rollback(box):
+    await box.exec("while sleep 0.1; do :; done >&- 2>&- &")
+    snapshot = await box.snapshot()
+    box._history._changed_at -= 600
+    await box.rollback(snapshot)
+    await box.exec("true")
+    await asyncio.wait_for(box.recover(replay=True, queue=600), 30)
 
 
 # VCL-2

@@ -80,6 +80,8 @@ class Follower:
             seconds = int(exit.get("timing", {}).get("runUs", 0)) / 1e6
             ending = Ending(command.id, command._generation, code, outputs, is_trusted, seconds)
             command._sandbox._history.note_ending(ending)
+            if "snapshot" in exit:
+                command._sandbox._history.command_digest = exit["snapshot"]["digest"]
         elif exit is None and self._awaits_end and not isinstance(error, SandboxLost) and not was_refused:
             self.note_progress(has_given_up=True)
 

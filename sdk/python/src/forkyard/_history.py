@@ -225,6 +225,8 @@ class History:
         self._counted_in, self._lent = 0, 0
         # The digest of the last state that it has seen saved or started from.
         self._digest = ""
+        #: That of the last snapshot that was taken at the end of one of its commands.
+        self.command_digest = ""
         #: The generation whose loss has been raised and passed over, until the caller accepts what has come after it.
         self.passed = 0
         #: When the handle last changed the network, unless it has saved since.
@@ -232,7 +234,7 @@ class History:
 
     def note_start(self, digest: str) -> None:
         """Is for a fork, a recovery or a rollback that this very handle has made."""
-        self._counted_in, self._digest = os.getpid(), digest
+        self._counted_in, self._digest, self._changed_at = os.getpid(), digest, time.monotonic()
 
     def note_pickle(self) -> None:
         self._counted_in, self._lent = 0, now()
@@ -378,7 +380,7 @@ class History:
             return found
         self._enter(generation)
         found = self._compare(generation, state.count, state.running)
-        found.is_own_save = state.digest == self._digest
+        found.is_own_save = state.digest in (self._digest, self.command_digest)
         # Such a save ends its generation. So a later number shows that the sandbox had started from it.
         found.lacks_processes = state.has_files_only and self._latest <= state.count
         if found.lacks_processes:

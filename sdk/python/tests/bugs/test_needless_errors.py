@@ -20,8 +20,9 @@ def test_diff_works_for_a_fork_of_a_sandbox(cluster, saved):
     for path in "/first", "/second":
         child.write(path, "")
         changes = cluster.cli("diff", child.id)
-        expect("diff", changes.stderr, "")
+        expect("diff", changes.stderr if changes.returncode else "", "")
         assert path in changes.stdout and "/first" in changes.stdout and "/inherited" not in changes.stdout
+        assert "since it started" in changes.stderr  # VCL-4
 
 
 def test_files_takes_the_beginning_of_an_id(cluster):
