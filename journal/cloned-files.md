@@ -61,7 +61,7 @@ A capture may refer only to packs that its sandbox holds, and lazyfs can show a 
 ## What is left
 - A loop device has 128 requests. If reads that wait for lazyfs take them all, that disk's write-back waits too. On cgroup v1, other sandboxes that fill twice the ceiling with page cache may then wait for those pages until the store answers.
   [The host's own processes do not](bugs/clone-reads-block-write-back.md).
-- A clone shares no page cache with its original, so one that is read at random [is read ahead](bugs/slow-inherited-files.md). It counts as owed to the host's disk, as a copy did.
+- A clone shares no page cache with its original, so one that is read at random [is slow](bugs/slow-inherited-files.md). It counts as owed to the host's disk, as a copy did.
 - Files with several names, files with over an eighth of holes, and the API's own writes are still copied.
 - The `ctime` still changes ([DSK-12](bugs/times-and-attributes.md)), since overlayfs still copies the attributes up.
 

@@ -84,7 +84,7 @@ func (g *grafter) findHeld(ctx context.Context, before snapshot.Tree, state *Sta
 			if is.Data.Hash() != was.Data.Hash() {
 				held[name] = heldFile{Use: use, was: was}
 			}
-		case !canBeKept(was, source, use):
+		case !canBeKept(was, source, use), is != nil && isDatabase(was, use): // its server and its path would show two databases
 			return nil, errInUse(graft, name)
 		default:
 			held[name] = heldFile{use, was, true}
@@ -107,12 +107,16 @@ func splitDatabase(inUse map[string]process.Use, held map[string]heldFile) strin
 		}
 	}
 	for name, file := range held {
-		// A file of less than a page is a lock, or has a pid.
-		if file.lost && (kept[databaseOf(name)] || file.Updated && file.was.Data.Size() >= snapshot.PageSize && rewrittenIn[path.Dir(name)]) {
+		if file.lost && (kept[databaseOf(name)] || isDatabase(file.was, file.Use) && rewrittenIn[path.Dir(name)]) {
 			return name
 		}
 	}
 	return ""
+}
+
+// isDatabase leaves out a file of less than a page, which is a lock or has a pid.
+func isDatabase(file *snapshot.Entry, use process.Use) bool {
+	return use.Updated && file.Data.Size() >= snapshot.PageSize
 }
 
 // databaseOf returns the main file for one that SQLite, DuckDB or LMDB keeps beside it, and otherwise the name itself.

@@ -73,6 +73,8 @@ os.mkfifo("fifo"); f = os.open("fifo", os.O_RDWR); os.write(f, b"b")`,
 		},
 		// Two logs would be written back to one file, which itself has not changed.
 		"DatabaseWithANewLog": {database, "for f in db-*; do cp $f new; mv new $f; done", query, ""},
+		// The old server would answer from the old one.
+		"NewDatabase": {database, `rm db*; python3 -c 'import sqlite3; sqlite3.connect("db").execute("create table t as select 2")'`, query, ""},
 		"HalfOfATable": {
 			`a, b = open("a", "w+b", 0), open("b", "w+b", 0); a.write(heap[:8192]); b.write(heap[:8192])`, "rm a; echo new 1<>b", query, "",
 		},

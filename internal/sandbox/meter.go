@@ -113,7 +113,7 @@ func (g *reading) measure(status *health.Status, all waiters) (used time.Duratio
 	look := stall.Look{Elapsed: now.Sub(since)}
 	if r != nil {
 		look = g.threads.look(r, now, look.Elapsed)
-		g.disk.explain(&look, conditions, s.Disks.current(), s.limits)
+		g.disk.explain(&look, conditions, s.Disks.current())
 		look.CPUs = min(int(s.limits.Cpus), runtime.NumCPU())
 		if r.jail.Priority() == jail.Throttled { // by its own doing
 			look.Delayed = 0

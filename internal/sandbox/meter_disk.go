@@ -3,31 +3,25 @@ package sandbox
 import (
 	"time"
 
-	"github.com/forkyard/forkyard/api"
 	"github.com/forkyard/forkyard/internal/sandbox/disk"
 	"github.com/forkyard/forkyard/internal/sandbox/stall"
 )
 
 // A diskWatch tells a sandbox's own work on its disk from waits that its host has caused.
 type diskWatch struct {
-	// readAhead is that of its clones at the last look.
-	readAhead int64
 	// heldBack is when its writers were last held back. own is its disk's count from when that began, and all the host's work since.
 	heldBack time.Time
 	own      disk.Transfers
 	all      time.Duration
 }
 
-// leastReadAhead is how much of its clones a healthy host reads between two looks, at the least.
-const leastReadAhead = 4 << 20
-
 // explain corrects a look. d may be nil.
-func (w *diskWatch) explain(look *stall.Look, c stall.Conditions, d *disk.Disk, limits *api.Limits) {
+func (w *diskWatch) explain(look *stall.Look, c stall.Conditions, d *disk.Disk) {
 	if d == nil {
 		return
 	}
-	if d.HasClones() {
-		w.explainClones(look, c, d.Clones(), limits)
+	if c.Store.Busy && look.Threads[stall.ForDisk] > 0 && d.HasClones() && disk.ReadsClones(d) { // whose blocks may be in the store
+		look.Threads[stall.ForPage], look.Threads[stall.ForDisk] = look.Threads[stall.ForPage]+look.Threads[stall.ForDisk], 0
 	}
 	w.all += c.Disk.Work
 	if look.Threads[stall.ForWriteBack] > 0 {
@@ -48,18 +42,4 @@ func (w *diskWatch) neighboursShare(d *disk.Disk) float64 {
 	}
 	own := max(float64(now.Bytes-w.own.Bytes)/stall.LeastRate, float64(now.Requests-w.own.Requests)*stall.DiskRequest.Seconds())
 	return max(1-own/w.all.Seconds(), 0)
-}
-
-func (w *diskWatch) explainClones(look *stall.Look, c stall.Conditions, clones disk.Clones, limits *api.Limits) {
-	before := w.readAhead
-	w.readAhead = clones.ReadAhead()
-	if look.Threads[stall.ForPage] > 0 {
-		clones.NoteWaits(look.Answers, int64(limits.MemoryMb<<20))
-	}
-	switch {
-	case c.Store.Busy && look.Threads[stall.ForDisk] > 0 && clones.AreBeingRead(): // their blocks may be in the store
-		look.Threads[stall.ForPage], look.Threads[stall.ForDisk] = look.Threads[stall.ForPage]+look.Threads[stall.ForDisk], 0
-	case !c.Store.Busy && w.readAhead-before >= leastReadAhead: // a container would have copied the whole file as it was opened
-		look.Threads[stall.ForPage], look.Threads[stall.ForDisk] = 0, look.Threads[stall.ForPage]+look.Threads[stall.ForDisk]
-	}
 }

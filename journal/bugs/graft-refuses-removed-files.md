@@ -13,6 +13,7 @@ or the removal of a server's working directory or socket. An agent could void it
 - If a file is changed in place, descriptors and shared mappings see the new bytes. Private mappings keep the old ones, as they do in the rollout.
 
 **What is still refused,** because going on could give a wrong answer:
+- An open database is replaced by another. The old server would answer from the deleted one, as the check of 38235754 showed (VFI-4).
 - Some of an open database's files are removed or replaced, and others are not. SQLite's, DuckDB's and LMDB's are known by their names. For any other, a removed file of a page or more that is open for update counts, if another in its directory is changed in place.
   So a rollout that restarts a server with such a database is still not graded (VFI-2, **open**, class D). Giving the old server all of the task's files, deleted, would grade it on the wrong rows.
 - A removed file is open for writing, and has other names or is open in another container. Those would not see the copy's writes.

@@ -19,6 +19,10 @@ So those are not the cause, but the runs are too few to show that the two builds
 A host refuses for 5 s after its memory was spent, and a pause no longer waits that long for sandboxes that cannot be captured, which is probably why the resume now came within that time.
 A resume now counts only the sandboxes that are staying, and a stopped one has no turn and waits for none (`testdata/scripts/emptied`). Four more runs then had no refusal, and 0, 0, 2 and 9 interruptions.
 
+**XHO-3 is a regression, and is open.** The check's load ran four times on each build, alternately, on four cores of a busy machine. 8c5bf625 had 0, 1, 1 and 0 interruptions, and 38235754 had 9, 8, 11 and 9, with fewer commands done.
+All of the latter's were jobs that had waited for a turn. Such a job's clocks have really run, so the report is true, and the question is why the host now overfills. That was not found.
+`test_a_job_that_waits_for_its_turn_voids_no_command`, under `make known`, shows the interruption on a host that is overfilled on purpose, and is expected to fail.
+
 **A change to the test.** Since [growth is measured on a calm host](growth-is-forgotten.md), the neighbour's command sometimes waited for its relative to be parked, and nobody was killed: one run of six.
 The neighbour is now a fork, and so of another family, which is admitted at once as before. Its sizes, limits and checks are the same.
 

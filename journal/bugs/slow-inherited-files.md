@@ -1,6 +1,6 @@
-# A grader that read an inherited database was always `Interrupted`
+# A grader that reads an inherited database is always `Interrupted`
 
-**Ids.** DIS-5, which is fixed, and DIS-9, which is **open** (class D) for as long as the sandbox that caused it lives. **Found by** the independent check of 8c5bf625.
+**Ids.** DIS-5 and DIS-9. Both are fixed in part, and **open** (class D). **Found by** the independent check of 8c5bf625.
 
 **How it showed.** 60,000 look-ups in a SQLite file of 300 MB take 0.6 s if it is opened read-only. They took 8 to 14 s, of which over half counted as lost, if it was opened for writing (DIS-5),
 or if any sandbox of the host had ever changed the file's mode (DIS-9).
@@ -9,16 +9,13 @@ or if any sandbox of the host had ever changed the file's mode (DIS-9).
 **Cause.** Opening a large file for writing [clones](../cloned-files.md) it, and each page that the clone has not cached takes 0.2 ms through the image server. The kernel reads ahead of no random read.
 Once a sandbox had a clone, the meter also counted every wait for its disk as lost, even for direct writes to a new file.
 
-**Fix.** After 128 waits for pages, the host reads the clones that are in use into the page cache, 32 MiB at a time, for as long as the program goes on reading (`disk/clone_cache.go`).
-While that makes progress without the store, the program's waits are its own, since a container would have copied the whole file as it was opened.
-A wait for the disk is now put down to a clone only while the store is busy and the disk has a read under way.
+**Fix, in part.** A wait for the disk is now put down to a clone only while the store is busy and the disk has a read under way. Random reads are as slow as before.
 
-On a machine at a load of 120, the check's grader took 1.9 and 2.4 s and lost 0.2, where it took 1.3 s read-only.
+**A read-ahead was built, and undone** (e36ea319). After 128 waits for pages, the daemon read the clones in use into the page cache, 32 MiB at a time, for as long as the program went on reading.
+On a machine at a load of 120, the check's grader then took 1.9 and 2.4 s and lost 0.2, where it took 1.3 s read-only. With one piece for each 256 waits, the pauses between pieces alone had lost 1.4 s.
+But the daemon held the file open meanwhile. The check of 36cb4229 removed such a file and wrote another on a small disk, and got a scored `ENOSPC` in 8 of 10 tries (VFI-3).
 
-**What failed.** We first read one piece for each 256 waits, each twice the last. On that machine a wait took 1.5 ms, so the pauses between pieces alone lost 1.4 s.
-
-**Cost.** A fork that reads a clone at random fetches and caches more than it touches: each file at most once, and no more than its `memory_mb` in all. The pages are clean, and charged to the daemon.
-A host reads ahead for eight sandboxes at a time. What the host has dropped for want of memory is not read ahead again.
+Opening it only for each `FADV_WILLNEED` would shorten that window, but not close it. The next try should have the host close the file before any write can fail, or lend the disk that file's size while it is open.
 
 ## A sibling's `chmod` (DIS-9)
 **Cause.** After a `chmod`, a rename or a `touch`, lazyfs stops the kernel from caching the file's attributes, to hear of that sandbox's first write (`lazyfs/watch.go`). All sandboxes share the inode, so each `fstat` of theirs is a request.
@@ -34,4 +31,4 @@ The watch lasted until 4,096 other files were watched, so one rollout spoilt a t
 | Cloning the file at its `chmod` | It would count against `disk_mb`, so `chown -R` of a data set would fail. |
 | A permission event of fanotify on that sandbox's upper file | It would end the sharing, and [UC-7](fill-holds-siblings.md) too, whose cause is the same missing request. But such an event cannot be answered with `EINTR`, by which the host calls a copy off. It needs a new way to stop the writer. |
 
-**Tests.** `TestACloneThatIsReadAtRandomIsReadFromMemory` and `TestACloneDoesNotTurnASandboxsWritesIntoLostTime`; `TestAChmodSlowsNoStatOnceItsSandboxIsGone`. `TestASiblingsChmodSlowsNoStat` is expected to fail.
+**Tests.** `TestACloneDoesNotTurnASandboxsWritesIntoLostTime` and `TestAChmodSlowsNoStatOnceItsSandboxIsGone`. `TestACloneOfACachedFileIsReadFromMemory` and `TestASiblingsChmodSlowsNoStat` are expected to fail.

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"os"
 	"path/filepath"
 	"slices"
 	"sort"
@@ -61,7 +62,6 @@ func (d *Disk) clone(ctx context.Context, u *upper, path string, file int, data 
 		if zeros.Cache > 0 || !isSameWhole(layoutOf(written), layout, data.Size()) {
 			return errNotCloned
 		}
-		u.cache.add(file)
 		return nil
 	})
 }
@@ -305,6 +305,16 @@ func (d *Disk) HasClones() bool {
 	return u != nil && u.cloned.Load()
 }
 
+// ReadsClones reports whether a disk's device has a read under way that may have to wait for lazyfs.
+func ReadsClones(d *Disk) bool {
+	u := d.current()
+	if u == nil {
+		return false
+	}
+	counts, _ := os.ReadFile("/sys/block/" + u.device + "/inflight") // in doubt it has
+	return !strings.HasPrefix(strings.TrimSpace(string(counts)), "0 ")
+}
+
 // IsReader reports whether a thread that lazyfs keeps waiting is reading one of the disk's clones for it.
 func (d *Disk) IsReader(thread int) bool {
 	u := d.current()
@@ -321,7 +331,6 @@ func (d *Disk) GiveUpClones() {
 
 func (u *upper) giveUpClones() {
 	if u.cloned.Load() {
-		u.cache.stop()
 		u.served.GiveUp()
 	}
 }

@@ -41,7 +41,6 @@ type upper struct {
 	served  *images.Image // nil unless its shape clones
 	cloning sync.Mutex
 	cloned  atomic.Bool // some file of it may be a clone
-	cache   cloneCache
 }
 
 func (p *Pool) newUpper(t *template) (_ *upper, err error) {
