@@ -38,3 +38,20 @@ func TestAFullHostResetsNoRequestThatIsBeingServed(t *testing.T) {
 		}
 	}
 }
+
+// On a host with a cold cache, a grader's first look finds it waiting for the store.
+func TestAGraderThatWaitsForTheStoreKeepsItsCores(t *testing.T) {
+	if knownbug.Shows(t, "VHO-4", `lost`) {
+		return
+	}
+	d := newDrawnHost(1)
+	d.host.Cores = 2
+	graders := d.add(2, 0, Request{Bounded: true, CPUs: 2}, stage{length: 6 * time.Second, threads: 2})
+	for _, cold := range []bool{true, false} {
+		for _, j := range graders {
+			j.blocked, j.Blocked = cold, cold
+		}
+		d.run(time.Second, graders)
+	}
+	d.mustLoseNothing(t, graders)
+}
