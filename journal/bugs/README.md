@@ -5,6 +5,7 @@ One file for each: its ids, how it showed, its cause, its fix, its test and its 
 
 - [A daemon that was only short of CPU was called suspended](a-busy-daemon-is-called-suspended.md)
 - [A snapshot killed a program that a second thread had just exec'd](a-dead-leader-lets-its-successor-go.md)
+- [A file that filled the disk cannot be rewritten after a pause or fork](a-full-file-is-not-rewritten.md)
 - [A delay that a restore had hidden still interrupted the command](a-hidden-delay-interrupts.md)
 - [A pause that skipped its trial was acknowledged, and never resumed](a-skipped-trial-never-resumes.md)
 - [A failing trainer ended its successor's lease](a-trainer-ends-anothers-lease.md)
@@ -54,6 +55,7 @@ One file for each: its ids, how it showed, its cause, its fix, its test and its 
 - [A closed connection counts for as long as its server leaves it open](closed-connections-count.md)
 - [A new gateway closed all egress, and that was scored](closed-egress-scored.md)
 - [Forwarded connections that their clients have closed still count](closed-forwards-count.md)
+- [On a cold host, graders ignore each other's reservations](cold-graders-start-together.md)
 - [After a restore of etcd, saves were acknowledged that leant on collected packs](collected-since-the-backup.md)
 - [A collection across an outage of the store stays undecided](collection-across-an-outage.md)
 - [A collection goes on deleting after etcd is restored](collection-outlives-a-restore.md)
@@ -90,6 +92,7 @@ One file for each: its ids, how it showed, its cause, its fix, its test and its 
 - [A forwarded connection that was cut ended cleanly](cut-forward-looks-whole.md)
 - [A forwarded connection that dies with its gateway is scored](cut-inbound-connection-is-scored.md)
 - [A cut output's hint replaced that of a limit](cut-output-hides-a-limit.md)
+- [A proxy that cuts every long reply of the store ends sandboxes](cut-replies-look-like-rot.md)
 - [E2B's proxy blames the port for a request that we have cut](cut-request-blames-the-port.md)
 - [A program took half of an upload to its port for the whole](cut-upload-looks-whole.md)
 - [Damage to one pack spread to strangers](damage-spreads.md)
@@ -244,6 +247,7 @@ One file for each: its ids, how it showed, its cause, its fix, its test and its 
 - [A forwarded connection that a fault holds up is scored](held-forward-is-scored.md)
 - [A held command waited with no error](held-in-silence.md)
 - [Through E2B, a held command ended half a second to a second later than the manual says](hold-asked-too-late.md)
+- [A hold made a replay `Diverged` while it waited for output or a file](hold-during-a-replays-wait.md)
 - [A hold gave up on a sandbox that could not be captured for a while](hold-gives-up.md)
 - [A hold that met another pause's commit was acknowledged and dropped](hold-meets-a-commit.md)
 - [A hold existed only in its hosts' memory](hold-only-in-memory.md)
@@ -278,6 +282,7 @@ One file for each: its ids, how it showed, its cause, its fix, its test and its 
 - [A janitor that starts without `--capacity` lifts the limit for all, even after it has gone](janitor-lifts-the-capacity.md)
 - [A janitor that outlived a restore removed a live trainer's run](janitor-outlives-a-restore.md)
 - [Three small gaps of the protocol](janitor-restarts.md)
+- [In a restore into a new bucket, a janitor with the old URL takes the old bucket over](janitor-takes-over-the-old-bucket.md)
 - [A rollout can replace every janitor with one on the wrong bucket](janitors-on-a-wrong-bucket.md)
 - [A job that ended while the daemon stood still left no mark](job-ends-in-a-standstill.md)
 - [A talkative job waited a minute for a caller that could not come back](job-waits-for-a-caller.md)
@@ -341,6 +346,7 @@ One file for each: its ids, how it showed, its cause, its fix, its test and its 
 - [On etcd 3.4.16 with JWT tokens, a new password shuts every role out until its token expires](new-password-on-an-early-etcd.md)
 - [A janitor's restart destroyed a sandbox whose renewals were being refused](next-janitor-forgets-refusals.md)
 - [A read never changes the access time](no-access-times.md)
+- [A parked sandbox with no inode left never woke](no-inode-to-wake.md)
 - [A failed write to a hard link prevented every capture](no-link-count.md)
 - [After a restore of an etcd with users, running hosts do not log in again, and stay dead](no-login-after-a-restore.md)
 - [A label, or a list of two halves, passed `--no-open-egress`](no-open-egress-passed.md)
@@ -354,6 +360,7 @@ One file for each: its ids, how it showed, its cause, its fix, its test and its 
 - [A role with the old bucket's URL, or a copy of a backup, ended every running sandbox](old-bucket-declares-a-restore.md)
 - [A gateway of 4cffd5c6 ignores a newer client's options](old-gateway-ignores-options.md)
 - [After an upgrade, saves and images with no processes were refused](old-saves-without-processes.md)
+- [Siblings that each allocate a large memfd are lost](one-large-allocation.md)
 - [Siblings that each read a large file in one call are lost](one-large-read.md)
 - [Siblings that each write a large file in one call are lost](one-large-write.md)
 - [`docker-proxy` gave one free port to several containers](one-port-for-several-containers.md)
@@ -442,6 +449,7 @@ One file for each: its ids, how it showed, its cause, its fix, its test and its 
 - [`etcd.sh replace` erased a member that the quorum needed](replace-ends-the-quorum.md)
 - [A replay squeezed files' times together](replay-and-file-times.md)
 - [A replay misjudged a forked worker, the end of its event loop, and a hold](replay-and-its-own-process.md)
+- [A replay that outlasted the time to live destroyed the rollout](replay-outlasts-its-sandbox.md)
 - [A replay lets a later call overtake a cancelled command](replay-overtakes-a-cancelled-command.md)
 - [A replay never returned after a command with a file as its input](replay-that-never-returns.md)
 - [A replay waited for a poll's answer from before the save](replay-waits-for-a-saved-answer.md)
@@ -449,6 +457,7 @@ One file for each: its ids, how it showed, its cause, its fix, its test and its 
 - [After a replay, an uploaded source looked older than what was built before it](replayed-upload-looks-old.md)
 - [A host that missed one reply of etcd ended all its sandboxes](reply-lost-before-a-compaction.md)
 - [`forkyard report` left out a dead host without naming it](report-hides-a-host.md)
+- [A report silently lacks a host that has come back with an empty directory](report-hides-a-replaced-host.md)
 - [The time of a cancelled request was paid back to the wrong commands, or never](resend-paid-back-later.md)
 - [A service's request that is sent again uses up the program's own timer](resent-request-uses-up-a-timer.md)
 - [After a pause, space that an open file had reserved was gone](reserved-space-is-lost.md)
@@ -522,6 +531,7 @@ One file for each: its ids, how it showed, its cause, its fix, its test and its 
 - [A slow pause or resume let its own sandboxes expire](slow-batch-uses-up-lives.md)
 - [A host is very slow before it refuses](slow-before-refusing.md)
 - [A slow first write was called `Uncapturable`](slow-copy-uncapturable.md)
+- [A starved E2B client raises its timeout before the gateway's excuse arrives](slow-e2b-client-misses-its-excuse.md)
 - [One slowly growing command stops its siblings' commands](slow-grower-stops-siblings.md)
 - [A grader that reads an inherited database is always `Interrupted`](slow-inherited-files.md)
 - [A slow park used up a program's own timeout](slow-park-runs-the-clock.md)
