@@ -92,7 +92,6 @@ One file for each: its ids, how it showed, its cause, its fix, its test and its 
 - [A forwarded connection that was cut ended cleanly](cut-forward-looks-whole.md)
 - [A forwarded connection that dies with its gateway is scored](cut-inbound-connection-is-scored.md)
 - [A cut output's hint replaced that of a limit](cut-output-hides-a-limit.md)
-- [A proxy that cuts every long reply of the store ends sandboxes](cut-replies-look-like-rot.md)
 - [E2B's proxy blames the port for a request that we have cut](cut-request-blames-the-port.md)
 - [A program took half of an upload to its port for the whole](cut-upload-looks-whole.md)
 - [Damage to one pack spread to strangers](damage-spreads.md)

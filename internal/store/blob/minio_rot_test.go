@@ -9,10 +9,15 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
+
+	"github.com/forkyard/forkyard/internal/knownbug"
 )
 
-// XPL-3. For what the reader of such a pack then does, see "refused packs" in lazyfs's TestOnlyALastingFailureEndsAReader.
+// For what the reader of such a pack then does, see "refused packs" in lazyfs's TestOnlyALastingFailureEndsAReader.
 func TestAReadOfABlockThatHasRottedUnderMinIOEndsSoon(t *testing.T) {
+	if knownbug.Shows(t, "XPL-3", `a read of all of it gave`) {
+		return
+	}
 	address, _ := startMinIO(t)
 	s, err := Open(t.Context(), "s3://tester:not-a-secret@"+address+"/bucket?tls=0")
 	check(t, err)

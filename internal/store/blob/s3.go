@@ -198,7 +198,7 @@ var errRejected = errors.New("the bytes are not the expected ones")
 // isFinal reports whether err is an endpoint's considered answer, which another try there would only repeat.
 func isFinal(err error) bool {
 	switch e := minio.ToErrorResponse(err); {
-	case errors.Is(err, errRejected), errors.Is(err, errCutShort):
+	case errors.Is(err, errRejected):
 		return true
 	case e.StatusCode == http.StatusNotFound && e.XMLName.Local != "Error":
 		return false // a proxy's, for which minio has made up NoSuchKey
@@ -223,13 +223,12 @@ func (s *s3Store) Get(ctx context.Context, name string, off, n int64) ([]byte, e
 	if n == ToEnd {
 		limit, expected = maxObjectSize, 4<<20
 	}
-	var cuts cutReplies
 	data, err := callKnocking(ctx, s.endpoints, s.reads, expected, s.knock(name), func(ctx context.Context, c *minio.Core) ([]byte, error) {
 		data, isObjects, err := s.read(ctx, c, name, off, limit)
 		isRight, checked := ctx.Value(checkKey{}).(func([]byte) bool)
 		switch {
 		case err != nil || !checked || isRight(data):
-			return data, cuts.judge(err)
+			return data, err
 		case isObjects:
 			return data, errRejected
 		}
@@ -267,10 +266,7 @@ func (s *s3Store) read(ctx context.Context, c *minio.Core, name string, off, lim
 		return nil, false, errors.New("the reply is not the range that was asked for")
 	}
 	data = make([]byte, min(info.Size, limit))
-	n, err := io.ReadFull(&watchedReader{ctx: ctx, body: body}, data)
-	if errors.Is(err, io.ErrUnexpectedEOF) {
-		err = cutReply{err, n}
-	}
+	_, err = io.ReadFull(&watchedReader{ctx: ctx, body: body}, data)
 	return data, contentRange != "" || strings.EqualFold(info.ETag, fmt.Sprintf("%x", md5.Sum(data))), err
 }
 

@@ -30,10 +30,6 @@ class Handler(http.server.BaseHTTPRequestHandler):
         self.end_headers()
         for at in range(0, len(body) if self.command != "HEAD" else 0, 1 << 16):
             piece = body[at : at + (1 << 16)]
-            if self.server.fault == "cut" and len(piece) > 1 << 12:  # a proxy hangs up in every long reply
-                self.close_connection = True
-                self.wfile.write(piece[: 1 << 12])
-                return
             if rate := RATES.get(self.server.fault):
                 with self.server.link:
                     time.sleep(len(piece) / rate)

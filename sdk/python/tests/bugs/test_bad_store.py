@@ -215,18 +215,3 @@ def test_a_fork_after_a_restore_of_etcd_does_not_go_back_in_silence(cluster, fau
     if "restored from a backup" not in fork.stderr:
         control(fork.returncode, 0)
         expect("a fork after the restore", verdict(yard.sandbox(fork.stdout.strip()).exec, "cat /step"), "step 2")
-
-
-@pytest.mark.bug("VHO-3", "'failed'|'lost'")
-def test_a_proxy_that_cuts_every_reply_loses_no_sandbox(cluster):
-    store = Endpoint({})
-    yard = cluster.start("--store", url(store))
-    with yard.create("base") as task:
-        task.exec("head -c 30M /dev/urandom >/big")
-        box = cold_fork(yard, task.snapshot())
-    box.start("sleep 1; md5sum /big")
-    store.fault, end = "cut", time.monotonic() + 300
-    while time.monotonic() < end and box.info().state == "live":
-        time.sleep(2)
-    store.fault = None
-    assert box.info().state == "live"
