@@ -368,7 +368,14 @@ func (c *converter) copy(m tracee.Mapping, aside uint64) {
 		c.call(unix.SYS_MPROTECT, aside, m.Size(), uint64(m.Prot))
 	}
 	flags, _ := parseFlags(&m)
-	setFlags(c.call, span{Start: aside, End: aside + m.Size()}, flags)
+	setFlags(func(nr int, args ...uint64) {
+		// mlock locks, and then fails to fault in what cannot be read.
+		excused := c.err == nil && nr == unix.SYS_MLOCK && m.Prot&readWrite == 0
+		c.call(nr, args...)
+		if excused && errors.Is(c.err, unix.ENOMEM) {
+			c.err = nil
+		}
+	}, span{Start: aside, End: aside + m.Size()}, flags)
 	if c.call(unix.SYS_MREMAP, aside, m.Size(), m.Size(), moveTo, m.Start); c.err == nil || left == 0 {
 		return
 	}
