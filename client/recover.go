@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"slices"
 	"sync"
 	"time"
 
@@ -176,15 +175,12 @@ func (r *recovery) catchUp(ctx context.Context, old *Sandbox, how Recovery) erro
 	}
 	switch {
 	case !how.Replay:
-		r.heir.replays = old.replays
 		return nil
 	case r.lost.obstacle != "":
 		return diverged("the sandbox cannot be replayed: %s", r.lost.obstacle)
 	}
 	defer r.heir.keepRenewing(ctx, r.ttl)()
-	err := replay(ctx, r.heir, &r.lost, how.Queue)
-	r.heir.replays = slices.Concat(old.replays, r.heir.replays) // only now, as the lost calls have had theirs
-	return err
+	return replay(ctx, r.heir, &r.lost, how.Queue)
 }
 
 func (r *recovery) compare(ctx context.Context, old *Sandbox) error {

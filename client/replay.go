@@ -77,7 +77,6 @@ func replay(ctx context.Context, heir *Sandbox, lost *losses, queue time.Duratio
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	var last time.Time // when a call was last made, or a command seen to end
-	var times replayTimes
 	var began time.Time
 	if lost.isOwnSave {
 		began = time.Now()
@@ -130,8 +129,7 @@ func replay(ctx context.Context, heir *Sandbox, lost *losses, queue time.Duratio
 		if err := awaitJobs(ctx, heir, cmp.Or(last, began), min(call.gap, max(queue, defaultQueue))); err != nil {
 			return err
 		}
-		times = times.with(call.start, last)
-		last, heir.replays = time.Now(), []replayTimes{times}
+		last = time.Now()
 		var err error
 		if req, ok := call.req.(*api.ExecRequest); !ok {
 			err = heir.resend(ctx, &call)
@@ -152,11 +150,7 @@ func replay(ctx context.Context, heir *Sandbox, lost *losses, queue time.Duratio
 		return err
 	}
 	keepApart(last, lost.idle)
-	err := awaitJobs(ctx, heir, cmp.Or(last, began), min(cmp.Or(lost.lastGap, lost.idle), max(queue, defaultQueue)))
-	if len(times) > 0 {
-		heir.replays = []replayTimes{times.with(time.Now(), last)}
-	}
-	return err
+	return awaitJobs(ctx, heir, cmp.Or(last, began), min(cmp.Or(lost.lastGap, lost.idle), max(queue, defaultQueue)))
 }
 
 // awaitJobs repeats the rest of a caller's wait since last for as long as a program has work in it, as the caller may have waited for that.

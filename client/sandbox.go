@@ -37,8 +37,6 @@ type handle struct {
 	impatient, passive atomic.Bool
 	// portChecks is as in api.DialRequest.
 	portChecks atomic.Pointer[api.PortChecks]
-	// replays are those that have led to it, the oldest first. They do not change once a caller has been given it.
-	replays []replayTimes
 	// history is nil with WithoutRecovery.
 	history  *history
 	recovery recovery
@@ -205,13 +203,6 @@ func guestCall[Req, Res any, P interface {
 // changeCall is guestCall for a call that changes the sandbox. It takes req for its own.
 func changeCall[Req any](ctx context.Context, s *Sandbox, method func(context.Context, *Req) (*api.GuestResponse, error), req *Req) (*api.GuestResponse, error) {
 	asked := any(req).(change)
-	if upload, ok := asked.(*api.WriteArchiveRequest); ok && len(s.replays) > 0 {
-		archive, err := retime(upload.Tar, s.replays)
-		if err != nil {
-			return nil, api.Errorf(api.Invalid, "the archive cannot be read: %v", err)
-		}
-		upload.Tar = archive
-	}
 	call := s.history.begin(asked, asked.GetTarget(), func(ctx context.Context, heir *Sandbox, req change) error {
 		_, err := changeCall(ctx, heir, method, any(req).(*Req))
 		return err

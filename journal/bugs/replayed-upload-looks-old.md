@@ -1,16 +1,19 @@
-# After a replay, an uploaded source looked older than what was built before it
+# After a replay, an uploaded source looks older than what was built before it
 
-**Ids.** VCL-1. **Found by** reading, in the check of 8c5bf625, and then reproduced.
+**Ids.** VCL-1, which is open; VCL-5 and VCL-8, which an attempt at it caused. **Found by** reading, in the check of 8c5bf625, and then reproduced.
 
-**How it showed.** A caller built a file, changed its source and uploaded that. After `recover(replay=True)` the source was the older one, so `make` would have kept the old build with no error.
+**How it shows.** A caller builds a file, changes its source and uploads that. After `recover(replay=True)` the source is the older one, so `make` keeps the old build with no error.
 
-**Cause.** An upload keeps its files' times, and whatever a replay writes gets the present time. An upload after the recovery, of a file that was changed before it, had the same fault.
+**Cause.** An upload keeps its files' times, and whatever a replay writes gets the present time. An upload after the recovery, of a file that was changed before it, has the same fault.
 
-**Fix.** A replay notes when each call had first begun, and when it began again. The new handle presses the times of uploaded files that lie between two calls, in their order, into the wait before the second.
-Older files keep theirs. A further recovery inherits these notes.
+**What failed.** Both clients gave such uploads later times. The check of 36cb4229 broke each form, so that was undone.
 
-**A wrong start.** At first all such files got the time at which that call began again. A source and its older target then tied, and `make` kept the target (VCL-1, found by the check of 36cb4229).
+| Attempt | What it broke |
+|---|---|
+| Give every file that was changed between two lost calls the time at which the second began again | A source and its older target tied, and `make` kept the target. |
+| Press those times, in their order, into the replay's wait before that call | Two versions of a module fell in one second, and Python ran stale bytecode (VCL-8). |
+| Either | A command that printed such a file's time made the replay `Diverged` (VCL-5). |
 
-**Cost.** A command that prints such a file's time now makes a replay `Diverged` (VCL-5), as one that prints any other file's time does. A recovered handle writes each upload's archive twice. Another handle of the same sandbox has no such notes.
+**What is left to try.** A replay could be `Diverged` if a lost upload has a file that was changed after an earlier lost call began. Or the host could give the files that a replayed call writes their first times.
 
-**Test.** `test_a_replay_keeps_an_upload_newer_than_what_was_built_before_it`, and a case of `TestAReplayKeepsCallsAndJobsInOrder`.
+**Test.** `test_a_replay_keeps_an_upload_newer_than_what_was_built_before_it`, which is expected to fail.

@@ -11,6 +11,6 @@ A restored one is released when verifiers attaches to the harness, which is afte
 
 **Other ways.** Closing the fork's network until then would fail whatever the agent's own command downloads meanwhile. A relay that was stopped by a signal would race its reload when continued.
 
-**Cost.** Two more commands for each checkpoint. Checkpoints from before this change still have the race.
+**Cost.** Two more commands for each checkpoint. After an agent has removed the relay's files in `/tmp`, a checkpoint fails, as its restore would. At first that also stalled the rollout for 15 s (VCL-9, found by the check of 36cb4229). Checkpoints from before this change still have the race.
 
 **Test.** `test_a_checkpoint_goes_on_in_a_fork`, in which the token now comes three seconds late.

@@ -54,7 +54,6 @@ class Call:
     began: int = field(default_factory=_ticks.__next__)
     #: For how many seconds no call had begun, and no command had been seen to end, before it.
     gap: float = 0
-    wall_ns: int = field(default_factory=time.time_ns)
     ended: int = 0
     #: Zero if the host gave none, as for a repeat.
     number: int = 0

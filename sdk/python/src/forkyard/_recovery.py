@@ -12,7 +12,6 @@ from typing import TYPE_CHECKING, Any
 
 from ._checksum import Checksum, checksum
 from ._endings import Lasting
-from ._file_times import Replayed
 from ._follower import STREAMS
 from ._history import EXEC, READ, READ_ERRORS, Call, Ending, Losses, Progress, Read, SavedState, now
 from ._renewal import while_renewing
@@ -78,8 +77,6 @@ class Recovery:
         #: Whether the fork that makes one is under way, or has ended undecided.
         self.may_have_heir = False
         self.has_forwarded = False
-        #: The replays that have led to this sandbox, the oldest first.
-        self.replays: list[Replayed] = []
         self._key = ""
         self._ttl: str | None = None
         # The heir's Saved, and what that state lacks, once an heir has answered.
@@ -139,7 +136,6 @@ class Recovery:
                     raise Diverged(f"sandbox {old.id} cannot be replayed: {losses.obstacle}")
                 if replay:
                     await while_renewing(heir, self._ttl, _Replay(heir, queue).run(losses, idle))
-                heir._recovery.replays[:0] = self.replays  # only now, as the lost calls have had theirs
                 return heir
             except Diverged:
                 raise
@@ -235,9 +231,7 @@ class _Replay:
         """`idle` is the gap between the last call and the recovery."""
         seen, last = deque(losses.seen), 0.0
         self._maybe_saved = _earlier_answers(losses)
-        times: Replayed = []
         began = time.monotonic() if losses.is_own_save else 0
-        self._heir._recovery.replays = [times] if losses.replay else []
         try:
             for call in (*losses.replay, None):
                 while seen and (not call or seen[0].at < call.began):
@@ -246,8 +240,6 @@ class _Replay:
                 # Python's bytecode goes by whole seconds, so files must not get closer times than they had.
                 await _sleep_until(last + min(call.gap if call else idle, _NEXT_SECOND))
                 await self._await_jobs(last or began, call.gap if call else losses.last_gap or idle)
-                again = time.time_ns()
-                times.append((call.wall_ns if call else again, again, int((time.monotonic() - last) * 1e9)))
                 if call:
                     await self._make(call)
                     last = time.monotonic()

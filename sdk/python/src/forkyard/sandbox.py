@@ -13,7 +13,6 @@ from typing import TYPE_CHECKING, Any, TypeVar
 from . import _copy, _grading, _input, _wire
 from ._bounds import encode_bound
 from ._checksum import SEARCHED_READ, Search
-from ._file_times import retime
 from ._history import CHANGES, LOOKS, READ, READ_ERRORS, History, now, summarize
 from ._input import Input
 from ._keys import key_or_new
@@ -498,8 +497,6 @@ class AsyncSandbox(Uncopied):
         target = self._target(key) | {"generation": generation or self.generation}
         if changes_network := fields.get("network") is not None:
             self._history.network_changed = now()
-        if "tar" in fields and self._recovery.replays:
-            fields["tar"] = retime(fields["tar"], self._recovery.replays)
         asked = dict(fields)
         call = self._history.begin(method, target, asked) if method in CHANGES else None
         target |= present(container=fields.pop("container", None))

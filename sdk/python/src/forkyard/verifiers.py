@@ -409,8 +409,12 @@ class ForkyardBackend(RuntimeBackend):
         """Holds the relays to the model. In a fork one would send its old token, whose refusal ends the harness."""
         async with contextlib.AsyncExitStack() as releases:
             for relay in self._relays():
+                try:
+                    await relay.hold(_DRAIN)
+                except BaseException:  # a relay whose files an agent has removed must not hold the rollout up
+                    await run_shielded(relay.release(attempts=1))
+                    raise
                 releases.push_async_callback(_release, relay)
-                await relay.hold(_DRAIN)
             async with self._box():
                 snapshot = Snapshot(id=await self._trial.snapshot(7 * LIFE))
             if taken:
