@@ -5,6 +5,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
@@ -25,12 +26,21 @@ func testSDKBeforeRaise(t *testing.T, commit string) {
 
 var sdkTests = []string{"tests/test_sdk.py", "tests/test_commands.py", "tests/test_trainer.py", "tests/test_run.py", "tests/test_grafts.py", "tests/test_download.py"}
 
+// refusedGrafts leaves out the cases that want a graft refused which now succeeds, as the changelog says. Today's test_grafts.py and
+// TestProcessesKeepWhatAGraftRemoves check what those grafts give.
+var refusedGrafts = []string{
+	"--deselect=tests/test_grafts.py::test_processes_run_on_unless_their_files_go",
+	"--deselect=tests/test_grafts.py::test_a_descriptor_is_not_handed_to_another_file",
+	"--deselect=tests/test_grafts.py::test_a_graft_that_cannot_be_restored_is_no_fault_of_the_cluster[directory]",
+	"--deselect=tests/test_grafts.py::test_a_graft_that_cannot_be_restored_is_no_fault_of_the_cluster[name]",
+}
+
 func TestTheReleasedSDKPassesItsTests(t *testing.T) {
-	runReleasedTests(t, release, t.TempDir(), sdkTests...)
+	runReleasedTests(t, release, t.TempDir(), slices.Concat(sdkTests, refusedGrafts)...)
 }
 
 func TestTheSDKOfLevelThreePassesItsTests(t *testing.T) {
-	runReleasedTests(t, levelThreeBuild, t.TempDir(), sdkTests...)
+	runReleasedTests(t, levelThreeBuild, t.TempDir(), slices.Concat(sdkTests, refusedGrafts)...)
 }
 
 func TestTheReleasedExamplesWork(t *testing.T) {
