@@ -651,6 +651,7 @@ One file for each: its ids, how it showed, its cause, its fix, its test and its 
 - [A watch in /sys refused every save, and a blocked timer's signals multiplied](watches-and-ticks.md)
 - [WebSockets outlived their clients](websockets-outlive-clients.md)
 - [Whose kill it was is guessed](whose-kill.md)
+- [`MADV_WIPEONFORK` failed on a locked page that could not be read](wipe-of-a-locked-guard.md)
 - [After a move, workers can pass the memory limit](workers-pass-the-limit.md)
 - [Forked workers use up the daemon's descriptors](workers-use-up-descriptors.md)
 - [Writes that waited for the store piled up in the daemon](writes-that-wait.md)
