@@ -267,7 +267,7 @@ class Trial:
         snapshot = await self.box.snapshot(labels={**label, _LABEL_SOURCE: self.box.id}, ttl=LIFE)
         flaw = f"a fork would lose connections to {snapshot._outside}" if snapshot._outside else ""
         try:
-            await self.box.stat("/")
+            await self.box.stat("/", container=self.main)
         except Interrupted as error:  # and so would every fork be
             flaw = str(error)
         await self.box.destroy()
