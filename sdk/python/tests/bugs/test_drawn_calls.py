@@ -191,6 +191,8 @@ class Play:
         with held_requests(self.yard._transport) as held:
             yield
         for request in held:
+            if b"awaitJobsUs" in request.body:  # nor a replay's waits, whose number depends on timing
+                continue
             calls.setdefault(request.call, []).append(request)
         self.sent += calls.values()
 
