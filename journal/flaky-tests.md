@@ -423,3 +423,16 @@ Reading found two more kinds, neither of which was seen to fail. `SIGSTOP` is no
 And 46 older tests of the SDK must get something done within a few seconds, or want a timeout scored, so they now have cores of their own.
 
 `TestCounts` failed on 5d4a079e beside other work, at a load of 135, where it took 419 s in place of about 130. A snapshot made 2.2 requests to etcd, and may make 2.1. It is meant for a quiet machine, and is unchanged.
+
+## Failures of CI on 2d36952
+That commit was a trial merge. It ran beside other clusters, at a load of up to 540.
+
+| Failure | Cause | Cure |
+|---|---|---|
+| `TestRandomMemory` | The product's: [`MADV_WIPEONFORK` on a locked page that cannot be read](bugs/wipe-of-a-locked-guard.md). | Fixed. |
+| The tests of the SDKs of 0.2.0 and 0.3.0 | Four cases want the refusal that [USR-3's fix](bugs/graft-refuses-removed-files.md) removed. | They are left out, and today's tests check what those grafts give. |
+| `test_each_service_is_a_sandbox` | The product's. The providers' new look for a harmed snapshot named no container, which is `Invalid` if none is called `main` or `default`. | It names one. |
+| `test_drawn_recoveries_do_as_the_model_does` | A replay now makes a call for each wait, the test recorded those, and so its seed drew other steps, whose number could depend on timing. | It does not record them, and draws the same 150 steps as on 9b7acf00. |
+
+The other steps had reached a case that the test's model lacks. A resume by labels ended a loss, the handle read the saved state, and its replay was then `Diverged`.
+That is right, since the lost calls would contradict what it had read, but the manual did not say so. It does now. The model still lacks the case, so other seeds can fail on it.
