@@ -9,6 +9,7 @@ Measurements, reviews and checks, each of the commit that it names. The raw figu
 - [Real projects beside a container](bench-real.md)
 - [Every gate, beside 4cffd5c6, the baseline and runc](every-gate.md)
 - [What fixes cost](what-fixes-cost.md)
+- [Independent checks of 9b7acf00, and of the fixes after it](check-of-9b7acf00.md)
 - [What the fixes since 0.3.0 cost the main job](cost-of-5d4a079e.md)
 - [The runs of `breadth`, on 8 to 400 hosts](breadth-runs.md)
 - [An independent check of 0fe06602, with the long suites](check-of-0fe06602.md)
