@@ -9,7 +9,7 @@ Three checks covered the core, the clients and connectors, and the operator's to
 | Clients and connectors | [UCN-1](../bugs/graders-wait-voids-a-timeout.md), [UCN-2](../bugs/hold-during-a-replays-wait.md), [UCN-3 and UCN-4](../bugs/long-graders-lose-their-cores.md) | [UCN-5](../bugs/slow-e2b-client-misses-its-excuse.md) |
 | The operator's tools | UOP-1, UOP-2 | [UOP-3](../bugs/report-hides-a-replaced-host.md), [UOP-4](../bugs/janitor-takes-over-the-old-bucket.md) |
 | The fixes of grafts and clones | VFI-1, VFI-3, VFI-4 | A part of [VFI-2](../bugs/graft-refuses-removed-files.md) |
-| The fixes of the clients | VCL-1 to VCL-6, VCL-8, VCL-9 | A part of VCL-7, which is CF-3 |
+| The fixes of the clients | VCL-1 to VCL-6, VCL-8, VCL-9 | A part of VCL-7, which is CF-3. The id VCL-1 now stands for the older bug that its undone fix was for. |
 | The fixes of hosts and the ledger | VHO-1, VHO-2, VHO-3 | [VHO-4](../bugs/cold-graders-start-together.md) |
 
 Twelve of the last seventeen were caused by a fix. Three fixes were undone for that, so their bugs are open: [reading clones ahead](../bugs/slow-inherited-files.md), [moving uploads' times in a replay](../bugs/replayed-upload-looks-old.md), and [giving up on replies that are cut at one place](../bugs/rotten-pack-hangs-its-reader.md). Each had added a mechanism that guessed.
