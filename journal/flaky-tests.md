@@ -436,3 +436,5 @@ That commit was a trial merge. It ran beside other clusters, at a load of up to 
 
 The other steps had reached a case that the test's model lacks. A resume by labels ended a loss, the handle read the saved state, and its replay was then `Diverged`.
 That is right, since the lost calls would contradict what it had read, but the manual did not say so. It does now. The model still lacks the case, so other seeds can fail on it.
+
+With those cures, `.ci/run` passed on f91c2de1 in 33 min 16 s, on an otherwise idle machine. It took about 20 GiB of disk at its peak. That is one run.

@@ -19,6 +19,7 @@ Twelve of the last seventeen were caused by a fix. Three fixes were undone for t
 - A rolling upgrade from 8c5bf625, its undoing and `raise-level` passed with both SDKs. So did 11 preemptions of 24 busy sandboxes, and 12 chained restores.
 - Three real projects with 16 rollouts each gave no wrong result across holds. With a bound of 30%, 30 of 32 grades were scored, and two stayed `Interrupted`. The third project's grades were cut short.
 - Six partitions beside stalls of etcd and the janitor ran no sandbox in two places. Plain failovers took 33 and 39 s.
+- On an idle machine, f91c2de1 passed the scripts of UCO-2 and UCN-3, and that of PLN-3: four ranks resumed 300,000 sandboxes on simulated hosts in 43 s, with the gateway at 1 GiB. On three cores that had not ended in 200 s.
 
 ## What was not reached
 Ceph, an etcd of three members, rotation of keys, long runs, and cgroup v2. The Go client, the silent disk (DIS-7), RK-4, OW-9 and the changes to `backup` were only read. The fixes of these finds that came in the last half hour have only their own tests.
@@ -32,4 +33,3 @@ Ceph, an etcd of three members, rotation of keys, long runs, and cgroup v2. The 
 - One old fault fails a request to a port again after every hold, and in a fork.
 - An E2B snapshot that is started by name runs as `user`, and by id as root.
 - A replay's renewal overwrites a longer time to live that somebody else has set.
-- Four ranks that resume 300,000 sandboxes (PLN-3's script) did not end in 200 s on three cores. The gateway lived, and a hang is not excluded.
