@@ -438,3 +438,10 @@ The other steps had reached a case that the test's model lacks. A resume by labe
 That is right, since the lost calls would contradict what it had read, but the manual did not say so. It does now. The model still lacks the case, so other seeds can fail on it.
 
 With those cures, `.ci/run` passed on f91c2de1 in 33 min 16 s, on an otherwise idle machine. It took about 20 GiB of disk at its peak. That is one run.
+
+## Fault tests that are laxer than in 8c5bf625
+An independent reading of the changed fault tests at f91c2de1 found three. The changes to the tests of etcd's quota, salvages, recoveries and retries are as strict as before.
+
+- `test/stock` has 13 minutes for all its tests, where it had 12. It has two more cases.
+- `TestAKillAtAnOuterLimitIsALoss` no longer requires a loss in its original case, since the host may now park the server first. That case can pass with no kill. A new case, with a fork, requires the loss at the same limits.
+- The drawn calls give a sidecar's health check 200 retries, where it had 100, and never repeat a replay's waits.
